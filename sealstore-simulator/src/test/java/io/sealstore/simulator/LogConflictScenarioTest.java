@@ -10,6 +10,7 @@ import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of the current log keeps running while layout nodes answer from a former log. */
 class LogConflictScenarioTest {
@@ -80,6 +81,26 @@ class LogConflictScenarioTest {
       // The simulated operator replaces the directory of a node that has exited.
       assertThat(layoutNode.getDirectory()).isSameAs(emptyDirectory);
       assertThat(layoutNode.getHealth().storedEpoch()).isEqualTo(cluster.getLayout().epoch());
+    }
+  }
+
+  /** The two nodes are servers of the former layout, and spares that the current servers await. */
+  @Test
+  @ExpectedToFail("disks-empty-node-stays-in-former-log")
+  void recoversAfterEmptyNodeHasJoinedFormerDisk() {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
+      mountFormerDisksOnReplacedServers(cluster);
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      SimulatedNode emptyNode = cluster.getNode("layout-1");
+      emptyNode.replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
+      cluster.getNode("layout-0").start();
+      emptyNode.start();
+      cluster.runFor(ANSWER_DURATION);
+      assertThat(emptyNode.hasFormerLog()).isTrue();
+
+      cluster.getNodes().forEach(SimulatedNode::start);
+
+      cluster.pollUntil("the cluster recovers", cluster::isFullyReplicated);
     }
   }
 

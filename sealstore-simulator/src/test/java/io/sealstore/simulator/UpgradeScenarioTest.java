@@ -166,6 +166,36 @@ class UpgradeScenarioTest {
     checkRecords(cluster);
   }
 
+  @Test
+  @ExpectedToFail("disks-former-hosts-replace-shrunken-log")
+  void ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup() throws IOException {
+    cluster.close();
+    cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 2));
+    runFormerLog(/* epochCount= */ 9);
+    cluster.convertToVersion2();
+    Map<SimulatedNode, SimulatedDirectory> formerDirectories = new LinkedHashMap<>();
+    Stream.of("layout-0", "layout-1")
+        .map(cluster::getNode)
+        .forEach(node -> formerDirectories.put(node, node.getDirectory().createCopy()));
+    runCurrentLog();
+    cluster.convertToVersion2();
+    checkRecords(cluster);
+    for (String nodeId : List.of("layout-0", "layout-1", "layout-2")) {
+      cluster.getNode(nodeId).kill();
+      cluster.runFor(SETTLING_DURATION);
+    }
+    assertThat(cluster.getLayout().layoutServers().members()).hasSize(2);
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    formerDirectories.forEach(SimulatedNode::replaceDirectory);
+    Stream.of("layout-3", "layout-4").map(cluster::getNode).forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(1));
+    formerDirectories.keySet().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.getLayout().epoch()).isLessThan(9);
+  }
+
   /** The two layouts share only layout-1, which does not return. */
   @Test
   void admitsCurrentServerAfterStaleOneOfShrunkenGroup() throws IOException {

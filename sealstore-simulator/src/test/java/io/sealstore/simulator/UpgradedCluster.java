@@ -235,6 +235,6 @@ final class UpgradedCluster implements AutoCloseable {
         layout.sequencer(),
         layout.layoutServers(),
         layout.stripes(),
-        layout.sealedSegments());
+        layout.sealedSegments().stream().filter(segment -> !segment.isEmpty()).toList());
   }
 }
