@@ -14,8 +14,11 @@ had become spares, returned with former disks and answered first, it exited too.
 **Wrong guess.** That an empty node had joined the former log through a layout node with a former disk. The trace showed no such node.
 That bug, empty-node-joins-former-log, exists too; the node that it stops holds no data. An empty storage node now needs the answers of f+1 layout nodes.
 A node with the layout role cannot wait for them: a new one must join a shrunken group's last server, and cannot tell that from a spare with a former disk.
-So it leaves afterwards. If its directory was empty when the incarnation started, and no layout has named it, it deletes its id, layout and state instead of exiting. It deletes no entry, and
+So it leaves afterwards. If its directory was empty when the incarnation started, and no layout has named it, it deletes its layout and state, and takes the other id, instead of exiting. It deletes no entry, and
 no log counts on such a disk. Accepting only the answer of a server was rejected, because a former disk can be a server's. If the process restarts between joining and leaving, it still exits.
+
+An independent tester (a model) of the disks found a gap (disks-empty-node-stays-in-former-log). If the former layout lists the empty node, the two seem a quorum, and yielded only to a named server.
+Restarted servers are not named until their spares answer, so each side waited. Such a node now yields to any majority of layout nodes. It takes their id, because with none it could hear the former disk first again.
 
 **Fix.** An answer counts only while its connection is open. Until a node has a layout, every layout node counts as one of its servers.
 

@@ -7,11 +7,15 @@ server's directory then stayed unused, and the `declare-lost` that `status` prin
 
 **Cause.** One server confirms a layout of two. A directory yielded to any known layout with which it shares no server's disk, and here the only shared one was lost.
 
-**Fix.** It does not yield to an earlier layout of a shrunken group whose servers have restarted. `status` now advises keeping a directory that it replaces.
+**Fix.** It does not yield to an earlier layout of a shrunken group that has not run since the upgrade. `status` now advises keeping a directory that it replaces.
+
+**Wrong guess** (disks-former-hosts-replace-shrunken-log, found by a tester of the disks). The first fix asked only whether that group had restarted. Two former hosts could then
+replace the layout of an upgraded cluster that had shrunk and restarted. The evidence is now in the layout: the recovery of an upgrade leaves
+[the end of an epoch](bug-core-returning-node-hides-loss-after-trim.md), which 0.2.0 never stored.
 
 **Rejected.** Yielding only to a layout that runs. Two former hosts that start together with the whole upgraded cluster, as after a power cut, would replace its layout again.
 
 **Limit.** If f+1 stale servers of a full group confirm each other and share no disk with the current layout, its servers still wait. The stale ones cannot recover, because they wait for
 those spares. Stop all nodes, and start the stale ones last.
 
-**Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup`.
+**Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup` and `ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup`.

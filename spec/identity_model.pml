@@ -156,7 +156,7 @@ inline leave_as_layout_node() {
 #ifdef MUTANT_RULE_15_EMPTY_NODE_STAYS_BOUND
   CHECK(only_former_disk_exits, false);
 #endif
-  emptyLayoutNodeId = NO_LOG
+  emptyLayoutNodeId = FORMER + CURRENT - emptyLayoutNodeId
 }
 
 /* A gateway that has just resumed is not stalled, but only the current log's replicas confirm a barrier. */

@@ -10,7 +10,6 @@ import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of the current log keeps running while layout nodes answer from a former log. */
 class LogConflictScenarioTest {
@@ -86,7 +85,6 @@ class LogConflictScenarioTest {
 
   /** The two nodes are servers of the former layout, and spares that the current servers await. */
   @Test
-  @ExpectedToFail("disks-empty-node-stays-in-former-log")
   void recoversAfterEmptyNodeHasJoinedFormerDisk() {
     try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
       mountFormerDisksOnReplacedServers(cluster);

@@ -167,7 +167,6 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("disks-former-hosts-replace-shrunken-log")
   void ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup() throws IOException {
     cluster.close();
     cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 2));

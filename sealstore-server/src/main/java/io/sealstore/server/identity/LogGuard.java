@@ -203,10 +203,11 @@ public final class LogGuard {
             .filter(id -> cluster.findNode(id) != null && !conflictNanosByNodeId.containsKey(id))
             .count();
     int tolerance = context.getTopology().tolerance();
+    boolean isUnused = ownedDisk != null && ownedDisk.wasEmpty() && !hasBeenNamed;
     boolean isOutvoted =
         2 * conflictNanosByNodeId.size() > cluster.getLayoutNodeIds().size()
             && cluster.getLayoutNodeIds().contains(environment.getSelf().nodeId())
-            && report.isNamed()
+            && (report.isNamed() || isUnused)
             && !isNamed();
     if (conflictNanosByNodeId.size() <= tolerance
         || (remainingServerCount > tolerance && !isOutvoted)) {
@@ -219,14 +220,16 @@ public final class LogGuard {
     if (ownedDisk == null) {
       throw restart;
     }
-    if (!ownedDisk.wasEmpty() || hasBeenNamed) {
+    if (!isUnused) {
       throw new IncompatibleDiskException(
           "the data directory has " + detail + "; start the node with an empty data directory");
     }
     // It may have followed one layout node with a former disk, and no log depends on its files.
-    ownedDisk.deleteLogId(() -> {
-      throw restart;
-    });
+    ownedDisk.changeLog(
+        senderLogId,
+        () -> {
+          throw restart;
+        });
   }
 
   private boolean isNamed() {

@@ -1,9 +1,9 @@
 package io.sealstore.server.identity;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
-import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.Role;
@@ -11,6 +11,7 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +25,11 @@ import org.slf4j.LoggerFactory;
  */
 final class OwnedDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedDisk.class);
+
+  /** A task without a result. */
+  private interface Step {
+    void run(Directory directory) throws IOException;
+  }
 
   private final NodeContext context;
   private final Environment environment;
@@ -64,19 +70,22 @@ final class OwnedDisk implements Disk {
   }
 
   /**
-   * Deletes the files that name the log, each behind the tasks that write it, and accepts no
-   * further task. It deletes no entry, so a directory that has any needs an admission afterwards.
+   * Deletes the layout and the state, each behind the tasks that write it, binds the directory to
+   * {@code newLogId}, and accepts no further task. It deletes no entry.
    */
-  void deleteLogId(Runnable onDeleted) {
+  void changeLog(long newLogId, Runnable onChanged) {
     if (!isAdmitted) {
       return;
     }
     isAdmitted = false;
     DiskOwner owner = DiskOwner.of(context);
-    Runnable deleteOwner = () -> deleteFiles(Queue.READ, file.getCopies(), onDeleted);
+    Runnable changeOwner =
+        () -> runStep(Queue.READ, directory -> file.replaceLogId(directory, newLogId), onChanged);
     Runnable deleteLayout =
-        () -> deleteFiles(Queue.LAYOUT, List.of(AcceptorState.createFile(owner)), deleteOwner);
-    deleteFiles(Queue.STORAGE_STATE, List.of(StoredState.createFile(owner)), deleteLayout);
+        () -> runStep(Queue.LAYOUT, AcceptorState.createFile(owner)::delete, changeOwner);
+    Runnable deleteState =
+        () -> runStep(Queue.STORAGE_STATE, StoredState.createFile(owner)::delete, deleteLayout);
+    runStep(Queue.LOG, _ -> {}, deleteState);
   }
 
   @Override
@@ -109,7 +118,7 @@ final class OwnedDisk implements Disk {
     environment.setLogId(reading.logId());
     if (reading.copyCount() > 0) {
       storedLogId = reading.logId();
-      if (reading.copyCount() < file.getCopies().size()) {
+      if (reading.copyCount() < file.getCopyCount()) {
         // One copy is enough to run, also on a full disk.
         disk.submit(
             Queue.BACKGROUND, directory -> file.tryWrite(directory, reading.logId()), _ -> {});
@@ -146,16 +155,14 @@ final class OwnedDisk implements Disk {
         });
   }
 
-  private void deleteFiles(Queue queue, List<? extends StateFile<?>> files, Runnable onDeleted) {
+  private void runStep(Queue queue, Step step, Runnable onCompletion) {
     disk.submit(
         queue,
         directory -> {
-          for (StateFile<?> stateFile : files) {
-            stateFile.delete(directory);
-          }
-          return files;
+          step.run(directory);
+          return step;
         },
-        _ -> onDeleted.run());
+        _ -> onCompletion.run());
   }
 
   /** The roles cannot notice it, because their tasks wait. They measure again afterwards. */

@@ -42,8 +42,8 @@ public final class OwnerFile {
             .toList();
   }
 
-  List<StateFile<Contents>> getCopies() {
-    return copies;
+  int getCopyCount() {
+    return copies.size();
   }
 
   /**
@@ -88,6 +88,16 @@ public final class OwnerFile {
       copy.write(directory, new Contents(logId));
     }
     return true;
+  }
+
+  /** A directory that still has entries is left without an id, and so needs an admission. */
+  void replaceLogId(Directory directory, long logId) throws IOException {
+    for (StateFile<Contents> copy : copies) {
+      copy.delete(directory);
+    }
+    if (!UnownedContents.read(directory, owner).holdsLog()) {
+      var _ = tryWrite(directory, logId);
+    }
   }
 
   private long readRoleStates(Directory directory) throws IOException {

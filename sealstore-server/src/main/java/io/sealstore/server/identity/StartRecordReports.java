@@ -42,11 +42,6 @@ final class StartRecordReports {
     return selectNodeIds(group, (member, report) -> member.equals(report.server()));
   }
 
-  /** Returns the members of {@code group} for which a later incarnation has reported. */
-  List<String> listRestartedNodeIds(Group group) {
-    return selectNodeIds(group, (member, report) -> !member.equals(report.server()));
-  }
-
   private List<String> selectNodeIds(Group group, BiPredicate<Member, LayoutReport> isSelected) {
     return group.selectNodeIds(member -> {
       LayoutReport report = reportsByNodeId.get(member.nodeId());

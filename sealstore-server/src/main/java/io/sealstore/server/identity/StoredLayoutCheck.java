@@ -4,8 +4,8 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.protocol.Role;
-import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.message.LayoutMessage.StartRecordQuery;
@@ -93,14 +93,13 @@ final class StoredLayoutCheck {
   }
 
   /**
-   * Up to f servers confirm a shrunken group, as a former member does with its last layout. Until
-   * such a layout runs, it has no better claim than a later one, whose commits it would hide.
+   * Up to f servers confirm a shrunken group, as a former member does with its last layout. Unless
+   * its log has run since the upgrade, such a layout has no better claim than a later one. The
+   * recovery of an upgrade leaves the end of an epoch, which earlier versions never stored.
    */
   private boolean mayBeStale(Layout knownLayout) {
-    Group servers = knownLayout.layoutServers();
-    int tolerance = knownLayout.tolerance();
     return knownLayout.epoch() < state.layout().epoch()
-        && servers.members().size() <= 2 * tolerance
-        && servers.members().size() - reports.listRestartedNodeIds(servers).size() <= tolerance;
+        && knownLayout.layoutServers().members().size() <= 2 * knownLayout.tolerance()
+        && knownLayout.sealedSegments().stream().noneMatch(Segment::isEmpty);
   }
 }
