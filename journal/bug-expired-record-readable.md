@@ -32,8 +32,8 @@ The gateway's clock would then abort transactions, even where the readers cannot
 
 **Four more ways around the check,** the last two found by reading while the first two were fixed:
 
-- The hold's shard alone had no reader. A `CommitRequest` now has a mask of the buckets that it read, so a delayed commit waits for exactly those shards, unless a last report at or after its snapshot shows nothing overdue.
-  The gateway could not derive the mask: it knows the shards of ranges and of written keys only. The test is `abortsDelayedCommitWhileShardOfItsOverdueHoldHasNoReader`.
+- The hold's shard alone had no reader. A `CommitRequest` now has the buckets that it read, so a delayed commit waits for exactly those shards, unless a last report at or after its snapshot shows nothing overdue.
+  The gateway could not derive them: it knows the shards of ranges and of written keys only. The test is `abortsDelayedCommitWhileShardOfItsOverdueHoldHasNoReader`.
 - The first copy under a reservation was exempt even after its lease. The filter now returns such a record if the gateway has marked it, which it does only where it would otherwise check.
   The test is `abortsDelayedCommitOfFormerHolderOfReservation`.
 - A batch that was already formed repeated its request for an offset through a whole outage. It now returns to the queue (`Append.tryWithdraw`). The test is `abortsCommitThatAwaitsOffsetUntilItsHoldIsOverdue`.
@@ -47,7 +47,7 @@ The gateway's clock would then abort transactions, even where the readers cannot
 All reads return overdue records while the disks refuse deletes, and so do `STALE` table scans.
 
 **Cost.** While the log is down, even stale reads of such records wait. A backlog of expirations delays the start of a scan of [its table](bug-reads-mass-expiry-fails-other-table-scans.md). Behind millions of overdue records of one partition, even a short scan of it can take 10 s.
-A delayed commit that read a shard without a reader can time out, even if it read no expiring record. The mask has 64 bits, so unless the shard count divides 64, that can also hit a key near the boundary of such a shard.
+A delayed commit that read a shard without a reader can time out, even if it read no expiring record.
 `ReaderProgress`, `ShardRefresh` and `CommitRequest` have one more field.
 
 **Tests.** In `OverdueExpiryScenarioTest` and `DelayedPurchaseScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue`,

@@ -10,6 +10,8 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.ReaderMessage.ClockReply;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +140,45 @@ class DelayedPurchaseScenarioTest {
     sweeps.releaseMessages();
 
     assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
+  }
+
+  @Test
+  void commitsSlowAttemptOnLastBucketOfShardWhileNextShardHasNoReader() {
+    int lastBucket = BucketRange.ofShard(0, 3).to() - 1;
+    Key seat =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> Key.of("seat", "p" + index))
+            .filter(key -> BucketRange.getBucket(key.getPartitionHash()) == lastBucket)
+            .findFirst()
+            .orElseThrow();
+    try (var sharded = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 3, 0))) {
+      sharded.getNodes(Role.READER).stream()
+          .filter(reader -> reader.getHealth().readerBuckets().contains(lastBucket + 1))
+          .forEach(SimulatedNode::kill);
+      sharded.waitForResult(
+          sharded
+              .connectClient()
+              .getApi()
+              .commitConditionally(
+                  TransactionOptions.DEFAULT, Map.of(), writes -> writes.delete(seat)));
+      MessageRule commits = sharded.holdMessages(CommitRequest.class);
+      var purchase =
+          sharded
+              .connectClient()
+              .getApi()
+              .runTransaction(transaction ->
+                  transaction
+                      .get(seat)
+                      .thenApply(value -> {
+                        transaction.put(seat, new byte[1]);
+                        return value;
+                      }));
+      sharded.runFor(Duration.ofMillis(1500));
+
+      commits.releaseMessages();
+
+      assertThat(sharded.waitForResult(purchase).value()).isEmpty();
+    }
   }
 
   /** The lease has ended, so expiry no longer waits for the holder. */

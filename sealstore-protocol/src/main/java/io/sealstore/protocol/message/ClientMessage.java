@@ -3,8 +3,8 @@ package io.sealstore.protocol.message;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
-import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.runtime.Timing;
@@ -80,7 +80,7 @@ public sealed interface ClientMessage extends Message {
    * Appends a record.
    *
    * @param isResubmission whether a copy may already be in the log (rule 9)
-   * @param readBucketMask a {@link BucketMask} of the transaction's reads, whose hashes do not show
+   * @param readBuckets a {@link BucketSet} of the transaction's reads, whose hashes do not show
    *     their shards
    * @param conditions if any, the transaction has no reads: the gateway checks these at a snapshot
    *     of its own, and the verdict is {@code CANCELLED} if one does not hold
@@ -93,7 +93,7 @@ public sealed interface ClientMessage extends Message {
       Priority priority,
       boolean isResubmission,
       TransactionRecord transaction,
-      long readBucketMask,
+      BucketSet readBuckets,
       List<Condition> conditions,
       Contention contention,
       RetryRead retryRead,
@@ -122,7 +122,7 @@ public sealed interface ClientMessage extends Message {
           priority,
           isResubmission,
           transaction,
-          BucketMask.ALL,
+          BucketSet.ALL,
           conditions,
           Contention.NONE,
           RetryRead.NONE,

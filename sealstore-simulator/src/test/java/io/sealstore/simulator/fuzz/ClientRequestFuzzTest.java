@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.sealstore.Key;
 import io.sealstore.Position;
-import io.sealstore.protocol.BucketMask;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MessageCodec;
@@ -120,7 +120,7 @@ class ClientRequestFuzzTest {
                         Priority.NORMAL,
                         /* isResubmission= */ false,
                         record,
-                        BucketMask.ALL,
+                        BucketSet.ALL,
                         List.of(Condition.ofVersion(key, 1)),
                         new Contention(Contention.NO_RESERVATION, /* isLastAttempt= */ false),
                         RetryRead.NONE,
@@ -190,7 +190,7 @@ class ClientRequestFuzzTest {
         request.priority(),
         request.isResubmission(),
         record,
-        request.readBucketMask(),
+        request.readBuckets(),
         request.conditions(),
         request.contention(),
         request.retryRead(),

@@ -1,6 +1,6 @@
 package io.sealstore.transaction.format;
 
-import io.sealstore.protocol.BucketMask;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -10,7 +10,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
  *
  * @param isResubmission whether a copy may already be in the log, so the filter must pass it
  * @param isRefreshed whether the gateway has tried to advance the snapshot, which it does only once
- * @param readBucketMask a {@link BucketMask} that has the buckets of all reads
+ * @param readBuckets a {@link BucketSet} that has the buckets of all reads
  * @param needsLease whether the filter must refuse it as {@code CANCELLED} if its reservation has
  *     ended
  */
@@ -20,14 +20,14 @@ public record Submission(
     boolean isRefreshed,
     Priority priority,
     Contention contention,
-    long readBucketMask,
+    BucketSet readBuckets,
     boolean needsLease) {
   public Submission(
       TransactionRecord transaction,
       boolean isResubmission,
       Priority priority,
       Contention contention) {
-    this(transaction, isResubmission, priority, contention, BucketMask.ALL);
+    this(transaction, isResubmission, priority, contention, BucketSet.ALL);
   }
 
   public Submission(
@@ -35,13 +35,13 @@ public record Submission(
       boolean isResubmission,
       Priority priority,
       Contention contention,
-      long readBucketMask) {
-    this(transaction, isResubmission, false, priority, contention, readBucketMask, false);
+      BucketSet readBuckets) {
+    this(transaction, isResubmission, false, priority, contention, readBuckets, false);
   }
 
   public Submission toResubmission() {
     return new Submission(
-        transaction, /* isResubmission= */ true, priority, contention, readBucketMask);
+        transaction, /* isResubmission= */ true, priority, contention, readBuckets);
   }
 
   /** The reads must be unchanged through {@code snapshot}. */
@@ -52,18 +52,18 @@ public record Submission(
         true,
         priority,
         contention,
-        readBucketMask,
+        readBuckets,
         needsLease);
   }
 
   public Submission requireLease() {
     return new Submission(
-        transaction, isResubmission, isRefreshed, priority, contention, readBucketMask, true);
+        transaction, isResubmission, isRefreshed, priority, contention, readBuckets, true);
   }
 
   public Submission withoutReservation() {
     var unreserved = new Contention(Contention.NO_RESERVATION, contention.isLastAttempt());
     return new Submission(
-        transaction, isResubmission, isRefreshed, priority, unreserved, readBucketMask, false);
+        transaction, isResubmission, isRefreshed, priority, unreserved, readBuckets, false);
   }
 }

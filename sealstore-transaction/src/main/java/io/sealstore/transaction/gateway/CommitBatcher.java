@@ -158,7 +158,7 @@ final class CommitBatcher {
             request.isResubmission(),
             request.priority(),
             request.contention(),
-            request.readBucketMask()),
+            request.readBuckets()),
         (submission, outcome, isFromLog) ->
             conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog));
   }

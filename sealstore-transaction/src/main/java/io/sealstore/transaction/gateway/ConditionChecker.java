@@ -2,7 +2,8 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
-import io.sealstore.protocol.BucketMask;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -17,6 +18,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.Submission;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -206,16 +208,16 @@ final class ConditionChecker {
     }
 
     private Submission createSubmission(TransactionRecord record) {
-      long readBucketMask = 0;
+      var readBuckets = new BitSet();
       for (Condition condition : request.conditions()) {
-        readBucketMask |= BucketMask.ofPartition(condition.key().getPartitionHash());
+        readBuckets.set(BucketRange.getBucket(condition.key().getPartitionHash()));
       }
       return new Submission(
           record,
           request.isResubmission(),
           request.priority(),
           request.contention(),
-          readBucketMask);
+          BucketSet.of(readBuckets));
     }
 
     /** The filter refuses only a record that no hop has sent twice, so it may be sent again. */

@@ -3,7 +3,7 @@ package io.sealstore.transaction.gateway;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
-import io.sealstore.protocol.BucketMask;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
@@ -119,7 +119,7 @@ final class OverdueGuard {
     }
     router.routeRefresh(
         call.session().id,
-        submission.readBucketMask(),
+        submission.readBuckets(),
         Math.max(snapshot, readers.getNewestSnapshot()),
         /* refusesOverdue= */ true,
         new ValidateRequest(0, submission.priority(), snapshot, submission.transaction().reads()),
@@ -155,7 +155,7 @@ final class OverdueGuard {
     }
     long overdueMillis = getOverdueMillis();
     return readers.checkExpiringRecords(
-        submission.readBucketMask(),
+        submission.readBuckets(),
         record.snapshot(),
         expiry -> expiry.earliestMillis() <= overdueMillis);
   }
@@ -176,7 +176,7 @@ final class OverdueGuard {
       return false; // A reader refuses the name.
     }
     return readers.checkExpiringRecords(
-        BucketMask.ALL,
+        BucketSet.ALL,
         readers.getNewestSnapshot(),
         expiry -> expiry.tableGroup() == tableGroup && expiry.earliestMillis() <= timeMillis);
   }

@@ -3,8 +3,8 @@ package io.sealstore.transaction.gateway;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
-import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -199,26 +199,20 @@ final class ReadRouter {
       ValidateRequest validation,
       Consumer<ClientMessage> onReply) {
     routeRefresh(
-        sessionId,
-        BucketMask.ALL,
-        targetSnapshot,
-        /* refusesOverdue= */ false,
-        validation,
-        onReply);
+        sessionId, BucketSet.ALL, targetSnapshot, /* refusesOverdue= */ false, validation, onReply);
   }
 
   /**
-   * Asks only the shards of {@code bucketMask}, which is not 0. See {@link ShardRefresh} for {@code
-   * refusesOverdue}.
+   * Asks only the shards of {@code buckets}. See {@link ShardRefresh} for {@code refusesOverdue}.
    */
   void routeRefresh(
       long sessionId,
-      long bucketMask,
+      BucketSet buckets,
       long targetSnapshot,
       boolean refusesOverdue,
       ValidateRequest validation,
       Consumer<ClientMessage> onReply) {
-    int[] shards = readers.listShards(bucketMask);
+    int[] shards = readers.listShards(buckets);
     var replies = new RefreshReplies(shards.length, targetSnapshot, onReply);
     for (int shard : shards) {
       long id = environment.createRequestId();

@@ -1,8 +1,8 @@
 package io.sealstore.transaction.gateway;
 
 import io.sealstore.log.NodeContext;
-import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
@@ -159,21 +159,21 @@ final class ReaderPool {
     return true;
   }
 
-  /** Returns the shards that have a bucket of {@code bucketMask}. */
-  int[] listShards(long bucketMask) {
-    return IntStream.range(0, shardRanges.length)
-        .filter(shard -> BucketMask.overlaps(bucketMask, shardRanges[shard]))
-        .toArray();
+  /** Returns the shards that have a bucket of {@code buckets}. */
+  int[] listShards(BucketSet buckets) {
+    return buckets.isAll()
+        ? IntStream.range(0, shardRanges.length).toArray()
+        : buckets.streamBuckets().map(this::getShard).distinct().toArray();
   }
 
   /**
-   * Returns whether a shard of {@code bucketMask} may have a record that {@code expiryFilter}
-   * selects and that is unchanged since {@code snapshot}. Its reader is then polled next.
+   * Returns whether a shard of {@code buckets} may have a record that {@code expiryFilter} selects
+   * and that is unchanged since {@code snapshot}. Its reader is then polled next.
    */
   boolean checkExpiringRecords(
-      long bucketMask, long snapshot, Predicate<TableExpiry> expiryFilter) {
+      BucketSet buckets, long snapshot, Predicate<TableExpiry> expiryFilter) {
     boolean hasRecord = false;
-    for (int shard : listShards(bucketMask)) {
+    for (int shard : listShards(buckets)) {
       RemoteReader chosen = chosenReaders[shard];
       if (chosen == null || !chosen.isResponsive()) {
         hasRecord |=

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
-import io.sealstore.protocol.BucketMask;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -55,7 +55,7 @@ final class SweepGateway {
             Priority.NORMAL,
             /* isResubmission= */ false,
             transaction,
-            BucketMask.ALL,
+            BucketSet.ALL,
             List.of(),
             contention,
             RetryRead.NONE,

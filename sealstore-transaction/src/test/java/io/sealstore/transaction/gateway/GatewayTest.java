@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
-import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Group;
@@ -296,7 +296,7 @@ class GatewayTest {
             NORMAL,
             /* isResubmission= */ false,
             record,
-            BucketMask.ALL,
+            BucketSet.ALL,
             List.of(),
             Contention.NONE,
             RetryRead.NONE,

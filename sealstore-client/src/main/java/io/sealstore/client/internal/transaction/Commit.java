@@ -9,6 +9,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.internal.request.Request;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
@@ -57,7 +58,7 @@ final class Commit extends Request {
   private final WriteBuffer writes;
   private final Contention contention;
   private ReadSet reads = ReadSet.EMPTY;
-  private long readBucketMask;
+  private BucketSet readBuckets = BucketSet.ALL;
   private long snapshot = NO_POSITION;
 
   /** The log of the snapshot or, without one, of the record. */
@@ -122,9 +123,9 @@ final class Commit extends Request {
       long snapshot,
       long ageNanos,
       ReadSet reads,
-      long readBucketMask,
+      BucketSet readBuckets,
       RetryRead retryRead) {
-    this.readBucketMask = readBucketMask;
+    this.readBuckets = readBuckets;
     this.retryRead = retryRead;
     this.logId = logId;
     this.snapshot = snapshot;
@@ -176,7 +177,7 @@ final class Commit extends Request {
         priority,
         hasUnansweredCopy(),
         record,
-        readBucketMask,
+        readBuckets,
         conditions,
         contention,
         retryRead,

@@ -2,11 +2,13 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
-import io.sealstore.protocol.BucketMask;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,18 +80,18 @@ final class ReadTracker {
     return new ReadSet(keyHashes, rangeReads);
   }
 
-  /** Returns the {@link BucketMask} of all reads. */
-  long computeBucketMask() {
-    long mask = 0;
+  /** Returns the {@link BucketSet} of all reads. */
+  BucketSet createBucketSet() {
+    var buckets = new BitSet();
     for (Key key : keys) {
-      mask |= BucketMask.ofPartition(key.getPartitionHash());
+      buckets.set(BucketRange.getBucket(key.getPartitionHash()));
     }
     if (ranges != null) {
       for (ScannedRange scanned : ranges) {
-        mask |= BucketMask.ofPartition(scanned.partition().getPartitionHash());
+        buckets.set(BucketRange.getBucket(scanned.partition().getPartitionHash()));
       }
     }
-    return mask;
+    return BucketSet.of(buckets);
   }
 
   /** Returns the key or the scanned partition with {@code causeHash}. */

@@ -385,7 +385,7 @@ final class TransactionRunner<T extends @Nullable Object>
         snapshot,
         attemptNanos,
         reads,
-        attempt.reads.computeBucketMask(),
+        attempt.reads.createBucketSet(),
         selectRetryRead());
   }
 
