@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
 class ClusterTimeScenarioTest {
@@ -201,6 +202,10 @@ class ClusterTimeScenarioTest {
     restartNode("gateway");
     cluster.runFor(OUTAGE);
 
+    assertWritesNoLogTime();
+  }
+
+  private void assertWritesNoLogTime() {
     long startMillis = cluster.getSimulation().getWallClockMillis();
     commitWithoutExpiry();
     assertThat(logTimeErrors).isNotEmpty().allMatch(errorMillis -> errorMillis <= -startMillis);
@@ -219,6 +224,39 @@ class ClusterTimeScenarioTest {
     startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "gateway");
 
     assertKeepsHoldAfterSuspension(() -> setClockError("node-1", CLOCK_ERROR.negated()));
+  }
+
+  @Test
+  @ExpectedToFail("clock-suspended-gateway-writes-past-commit-times")
+  void writesNoPastLogTimeAfterSuspensionOfOneOfTwoHosts() {
+    startThreeHosts();
+    suspendFirstOfTwoHosts(/* onSuspension= */ () -> {});
+
+    assertWritesNoLogTime();
+  }
+
+  @Test
+  @ExpectedToFail("clock-suspended-host-expires-holds-early")
+  void keepsTimeToLiveIfFastClockIsCorrectedDuringSuspension() {
+    startThreeHosts();
+    setClockError("node-1", CLOCK_ERROR);
+    suspendFirstOfTwoHosts(() -> setClockError("node-1", Duration.ZERO));
+
+    commitHold();
+    cluster.getNode("node-2").start();
+    assertExpiresOnTime();
+  }
+
+  private void suspendFirstOfTwoHosts(Runnable onSuspension) {
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode("node-2").kill();
+    cluster.runFor(OUTAGE);
+    getProcess("node-0").suspend();
+    onSuspension.run();
+    cluster.runFor(OUTAGE);
+    setClockError("node-0", OUTAGE.negated());
+    getProcess("node-0").resume();
+    cluster.runFor(OUTAGE);
   }
 
   /** Both clocks of the gateway's host stop, while one layout server is down. */
