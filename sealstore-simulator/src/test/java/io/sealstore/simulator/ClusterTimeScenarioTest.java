@@ -227,7 +227,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("clock-suspended-gateway-writes-past-commit-times")
   void writesNoPastLogTimeAfterSuspensionOfOneOfTwoHosts() {
     startThreeHosts();
     suspendFirstOfTwoHosts(/* onSuspension= */ () -> {});
@@ -236,7 +235,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("clock-suspended-host-expires-holds-early")
   void keepsTimeToLiveIfFastClockIsCorrectedDuringSuspension() {
     startThreeHosts();
     setClockError("node-1", CLOCK_ERROR);
@@ -244,6 +242,29 @@ class ClusterTimeScenarioTest {
 
     commitHold();
     cluster.getNode("node-2").start();
+    assertExpiresOnTime();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-clock-suspended-host-expires-holds-early.md")
+  void keepsTimeToLiveAfterJointSuspensionOfTwoDomains() {
+    startClusterAtToleranceZero(/* gatewayDomain= */ "host-3");
+    commitWithoutExpiry();
+    suspendGatewayAndReader(/* onSuspension= */ () -> {});
+
+    commitHold();
+    List.of("reader", "gateway").forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
+    assertExpiresOnTime();
+  }
+
+  @Test
+  void keepsTimeToLiveAfterSuspensionOfOtherHostAtToleranceZero() {
+    startClusterAtToleranceZero(/* gatewayDomain= */ "host-2");
+    commitWithoutExpiry();
+    suspendGatewayAndReader(/* onSuspension= */ () -> {});
+
+    commitHold();
+    List.of("reader", "gateway").forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
     assertExpiresOnTime();
   }
 
@@ -265,6 +286,14 @@ class ClusterTimeScenarioTest {
     cluster.getNode("node-2").kill();
     cluster.runFor(OUTAGE);
     commitWithoutExpiry();
+    suspendGatewayAndReader(onSuspension);
+    commitHold();
+    cluster.getNode("node-2").start();
+
+    assertExpiresOnTime();
+  }
+
+  private void suspendGatewayAndReader(Runnable onSuspension) {
     List<String> suspendedIds = List.of("gateway", "reader");
     suspendedIds.forEach(nodeId -> getProcess(nodeId).suspend());
     onSuspension.run();
@@ -274,10 +303,6 @@ class ClusterTimeScenarioTest {
       getProcess(nodeId).resume();
     }
     cluster.runFor(Duration.ofSeconds(1));
-    commitHold();
-    cluster.getNode("node-2").start();
-
-    assertExpiresOnTime();
   }
 
   private void delayClockReplies(List<String> senderIds) {

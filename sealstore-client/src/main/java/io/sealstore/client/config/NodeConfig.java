@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * One {@code [[nodes]]} table of the cluster file.
  *
  * @param dataDirectory an absolute path, or one relative to the cluster file
- * @param failureDomain shared by nodes that can fail together; by default the host, or the id if
- *     all layout and storage nodes have one host
+ * @param failureDomain shared by nodes that can fail together; by default the host, or the id of a
+ *     layout or storage node if all of those have one host
  * @param shard the shard that the node's reader serves; by default 0
  * @param httpAddress where the node serves HTTP; by default nowhere
  * @param listenAddress what the node binds, if a container or NAT maps {@code address} to another
@@ -91,7 +91,9 @@ public record NodeConfig(
     return clusterFile.toAbsolutePath().resolveSibling(dataDirectory).normalize();
   }
 
-  Topology.Node toTopologyNode(boolean isHostDefaultDomain) {
+  Topology.Node toTopologyNode(boolean hasDisksOnSeveralHosts) {
+    boolean isHostDefaultDomain =
+        hasDisksOnSeveralHosts || !(roles.contains(Role.LAYOUT) || roles.contains(Role.STORAGE));
     return new Topology.Node(
         id,
         roles,

@@ -65,6 +65,21 @@ class ClusterConfigTest {
         .withMessageContaining("{a=2, b=1}");
   }
 
+  /** The processes of one host would otherwise count as independent clocks. */
+  @Test
+  void usesHostAsDefaultFailureDomainOfNodesWithoutDisk() {
+    List<NodeConfig> nodes = new ArrayList<>(createConfig("a", "a", "a").nodes());
+    for (Role role : List.of(Role.READER, Role.GATEWAY)) {
+      String id = "n" + nodes.size();
+      var address = new Address("b", 7000 + nodes.size());
+      nodes.add(new NodeConfig(id, address, List.of(role), id, null, null, null));
+    }
+
+    assertThat(new ClusterConfig("test", 1, 1, 1, null, nodes).toTopology().nodes())
+        .extracting(Topology.Node::failureDomain)
+        .containsExactly("n0", "n1", "n2", "b", "b");
+  }
+
   private static ClusterConfig createConfig(String... hosts) {
     List<NodeConfig> nodes = new ArrayList<>();
     for (String host : hosts) {

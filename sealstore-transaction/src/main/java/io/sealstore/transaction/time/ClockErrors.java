@@ -30,11 +30,12 @@ final class ClockErrors {
         wallClockMillis - Math.clamp(wallClockMillis, earliestMillis, latestMillis);
     long knownMillis = getErrorMillis(nodeId);
     // After a suspension, every clock seems further ahead of an earlier round's continuation.
-    boolean isProven = measuredMillis < knownMillis || bounds.startNanos() == startNanos;
+    boolean isOwnRound = bounds.startNanos() == startNanos;
+    boolean isProven = measuredMillis < knownMillis || isOwnRound;
     if (Math.abs(measuredMillis) <= minJumpMillis) {
       errorsMillisByNodeId.remove(nodeId);
     } else if (isProven && Math.abs(measuredMillis - knownMillis) > minJumpMillis) {
-      errorsMillisByNodeId.put(nodeId, measuredMillis);
+      errorsMillisByNodeId.put(nodeId, isOwnRound ? measuredMillis : Math.min(measuredMillis, 0));
     }
   }
 }

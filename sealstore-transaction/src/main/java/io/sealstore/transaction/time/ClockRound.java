@@ -94,6 +94,19 @@ final class ClockRound {
     return computeCorrectedBounds(voterIds, computeMajoritySize(voterIds.size()), errors);
   }
 
+  /**
+   * Returns whether at least half of the clocks outside the failure domain of {@code selfId} have
+   * passed {@code timeMillis}, after the subtraction of their known errors.
+   */
+  boolean haveRemoteClocksPassed(long timeMillis, ClockErrors errors, String selfId) {
+    List<String> voterIds =
+        listVoterIds().stream().filter(id -> !sources.isLocal(id, selfId)).toList();
+    return !voterIds.isEmpty()
+        && computeCorrectedBounds(voterIds, computeMajoritySize(voterIds.size()), errors)
+                .unpassedMillis()
+            > timeMillis;
+  }
+
   private TimeBounds computeCorrectedBounds(
       List<String> nodeIds, int quorumSize, ClockErrors errors) {
     List<Long> readings =

@@ -71,8 +71,11 @@ public record ClockSources(
 
   /** Returns whether {@code nodeId} is no source, and may have the clock of {@code selfId}. */
   boolean isLocalNonSource(String nodeId, String selfId) {
-    return getDomain(nodeId).equals(getDomain(selfId))
-        && sourceIds.stream().map(this::getDomain).noneMatch(getDomain(selfId)::equals);
+    return isLocal(nodeId, selfId) && sourceIds.stream().noneMatch(id -> isLocal(id, selfId));
+  }
+
+  boolean isLocal(String nodeId, String selfId) {
+    return getDomain(nodeId).equals(getDomain(selfId));
   }
 
   private String getDomain(String nodeId) {

@@ -285,7 +285,14 @@ public final class ClusterClock {
     // Rounding the monotonic clock can add 1 ms to the log time.
     long earliestMillis = range.computeEarliestMillis(checkNanos) - 1;
     long latestMillis = Math.max(earliestMillis, range.computeLatestMillis(checkNanos));
-    boolean canContinue = hasLogTime && !isLogTimeAmbiguous;
+    // If both local clocks have stopped, only those of other machines show it.
+    boolean canContinue =
+        hasLogTime
+            && !isLogTimeAmbiguous
+            && !round.haveRemoteClocksPassed(
+                logOffsetMillis + localMillis + MAX_DIVERGENCE_MILLIS,
+                errors,
+                environment.getSelf().nodeId());
     isLogTimeAmbiguous =
         !canContinue
             && Math.min(range.computeSpreadMillis(), median.computeSpreadMillis())
