@@ -46,6 +46,18 @@ class UpgradeScenarioTest {
   }
 
   @Test
+  void upgradesDirectoriesWhoseQuotasAreUsedUp() throws IOException {
+    runCurrentLog();
+    cluster.convertToVersion2();
+    cluster.getNodes().forEach(node -> node.getDirectory().setQuota(0));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
   void ignoresHigherLayoutOfFormerSpare() throws IOException {
     runFormerLog(/* epochCount= */ 5);
     upgradeWithFormerDisk("layout-3");

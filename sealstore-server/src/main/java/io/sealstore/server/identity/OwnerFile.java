@@ -74,14 +74,15 @@ public final class OwnerFile {
   }
 
   /**
-   * Returns false, and writes nothing, if the file system is full even without the reserve files.
+   * Returns false, and writes nothing, if the file system or a quota is full even without the
+   * reserve files.
    */
   boolean tryWrite(Directory directory, long logId) throws IOException {
     long requiredBytes = (long) copies.size() * Directory.BLOCK_BYTES;
-    if (directory.getFreeBytes() < requiredBytes) {
+    if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
       ReserveFile.releaseAll(directory);
     }
-    if (directory.getFreeBytes() < requiredBytes) {
+    if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
       return false;
     }
     for (StateFile<Contents> copy : copies) {
