@@ -117,19 +117,21 @@ public final class LogAppender {
 
   private void sendWaitingAppends() {
     while (!waitingAppends.isEmpty()
+        && canSend()
         && (waitingAppends.element().append().tryWithdraw()
             || trySendAppend(waitingAppends.element()))) {
       waitingAppends.remove();
     }
   }
 
+  private boolean canSend() {
+    return context.layouts().getLayout().isBootstrapped()
+        && environment.getNanoTime() >= discardEndNanos
+        && !(window.isLimited() && window.isFull(sumInFlightBytes()));
+  }
+
   /** A grant can name any stripe, so a node that does not reach them all must stage. */
   private boolean trySendAppend(WaitingAppend waiting) {
-    if (!context.layouts().getLayout().isBootstrapped()
-        || environment.getNanoTime() < discardEndNanos
-        || (window.isLimited() && window.isFull(sumInFlightBytes()))) {
-      return false;
-    }
     Append append = waiting.append();
     StagingSettings staging = context.staging();
     // An exclusive entry has no transactions, so nobody waits for its extra round trip.

@@ -62,7 +62,7 @@ final class CommitBatcher {
       OutcomeHandler handler,
       @Nullable Split split,
       long arrivalNanos,
-      boolean hasCheckedExpiry,
+      ExpiryCheck expiryCheck,
       CompletionTracker.Cohort cohort) {}
 
   /** Excludes the time that a commit waits for a reader, which its client can make long. */
@@ -139,6 +139,7 @@ final class CommitBatcher {
                 "gateway_discarded_uploads", "Large commits whose parts replay had discarded");
     environment.addMessageHandler(Verdicts.class, this::handleVerdicts);
     environment.addFlushHandler(FlushStage.COMMIT_BATCHES, this::startBatches);
+    environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::renewExpiryChecks);
     environment.scheduleRepeatedly(
         Timing.TICK_NANOS,
         () -> {
@@ -235,9 +236,12 @@ final class CommitBatcher {
     if (unansweredCount++ == 0) {
       lastProgressNanos = nowNanos;
     }
+    var expiryCheck = new ExpiryCheck();
+    if (hasCheckedExpiry) {
+      expiryCheck.recordPass(nowNanos);
+    }
     var commit =
-        new Commit(
-            call, submission, handler, split, nowNanos, hasCheckedExpiry, appends.startRequest());
+        new Commit(call, submission, handler, split, nowNanos, expiryCheck, appends.startRequest());
     // At the end of a long queue, a check would be outdated every time.
     enqueueCommit(commit, /* isFirst= */ hasCheckedExpiry);
   }
@@ -322,8 +326,41 @@ final class CommitBatcher {
   }
 
   private boolean needsExpiryCheck(Commit commit, long nowNanos) {
-    return !(commit.hasCheckedExpiry() && nowNanos - commit.arrivalNanos() < Timing.MAX_LAG_NANOS)
+    return !commit.expiryCheck().isValid(nowNanos)
         && overdueGuard.needsCheck(commit.submission(), nowNanos);
+  }
+
+  /**
+   * Checks the commits that are next while they keep their turn. In a slow queue, one that left for
+   * its check would find that outdated whenever its turn came.
+   */
+  private void renewExpiryChecks() {
+    long nowNanos = environment.getNanoTime();
+    for (Batch batch : batches.values()) {
+      if (!batch.hasPosition) {
+        batch.commits.forEach(commit -> renewExpiryCheck(commit, nowNanos));
+      }
+    }
+    queue.stream()
+        .limit(Position.MAX_RECORDS_PER_ENTRY)
+        .forEach(commit -> renewExpiryCheck(commit, nowNanos));
+  }
+
+  private void renewExpiryCheck(Commit commit, long nowNanos) {
+    ExpiryCheck check = commit.expiryCheck();
+    if (check.isRenewalDue(nowNanos) && overdueGuard.needsCheck(commit.submission(), nowNanos)) {
+      check.recordRenewalStart();
+      overdueGuard.checkReads(
+          commit.call(),
+          commit.submission(),
+          () -> {
+            long endNanos = environment.getNanoTime();
+            // The check of an abandoned commit ends without a result.
+            if (!commit.call().isAbandoned(endNanos)) {
+              check.recordPass(endNanos);
+            }
+          });
+    }
   }
 
   /** Returns true if {@code commit} waits for the readers, and then joins its queue again. */
@@ -430,6 +467,7 @@ final class CommitBatcher {
     private final @Nullable Split split;
     private List<Commit> commits;
     private List<Outcome> outcomes = List.of();
+    private boolean hasPosition;
 
     Batch(List<Commit> commits, int sizeBytes) {
       this.commits = commits;
@@ -477,6 +515,7 @@ final class CommitBatcher {
 
     @Override
     public void handlePosition(long epoch, long offset, byte[] output) {
+      hasPosition = true;
       @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(output, commits.size());
       List<Commit> passedCommits = new ArrayList<>(commits.size());
       for (int index = 0; index < commits.size(); index++) {
@@ -539,7 +578,7 @@ final class CommitBatcher {
                 commit.handler(),
                 split,
                 commit.arrivalNanos(),
-                commit.hasCheckedExpiry(),
+                commit.expiryCheck(),
                 commit.cohort()),
             /* isFirst= */ true);
       }
