@@ -19,7 +19,7 @@ snapshot is discarded too, so the condition never holds again. No lifetime or de
 | A second key for fences | One more read in every commit with a key. |
 
 **Cost.** The wire has a new kind of condition. A fixed id with a key fails with `SNAPSHOT_TOO_OLD` once its snapshot is discarded, normally after 60 s. A tombstone takes about
-the memory of a key for that time, also in a full reader. A fence that an earlier build of format 3 stored still reads as an unused key, and costs a fixed id one 409.
+the memory of a key for that time, [within the bound of old versions](bug-fence-tombstones-exceed-memory-limit.md). A fence that an earlier build of format 3 stored still reads as an unused key, and costs a fixed id one 409.
 
 **Tests.** In `RepeatScenarioTest`, the three `keepsIdCancelled...` and the two with a stored fence; `RecordStoreTest.keepsTombstoneOfAbsentSystemRecord...`; `idempotency_model.pml`.
 The simulator's `HistoryOracle` now checks in every run that no abandoned call commits after its repeat has ended without a commit.

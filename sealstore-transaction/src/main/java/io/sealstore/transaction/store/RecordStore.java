@@ -80,11 +80,6 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     lastPosition = position;
     checkOpen();
     boolean isDelete = valueSize < 0;
-    if (isDelete && Key.isInSystemTable(bytes, prefixOffset)) {
-      // Rule 9: a key fence deletes an absent record, and needs a tombstone nevertheless.
-      applyMutation(
-          position, bytes, prefixOffset, sortKeyOffset, sortKeySize, 0, 0, Mutation.NO_EXPIRY);
-    }
     writer.addWrite(
         isDelete ? Operation.DELETE : Operation.PUT,
         bytes,
@@ -351,11 +346,15 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return undoLog.getSizeBytes();
   }
 
-  /** Returns the size of the records, tombstones and indexes, and of what awaits compaction. */
+  /**
+   * Returns the size of the records, tombstones and indexes, and of what awaits compaction. The
+   * tombstones of absent records count toward {@link #getUndoBytes} instead.
+   */
   public long getUsedBytes() {
     return recordAllocator.getAllocatedBytes()
         + indexAllocator.getAllocatedBytes()
-        + compactor.getExcessBytes();
+        + compactor.getExcessBytes()
+        - undoLog.getTombstoneBytes();
   }
 
   /** Returns the native memory in use, including indexes, undo log and free blocks. */

@@ -133,9 +133,22 @@ final class RecordWriter {
   }
 
   private void applyDelete(Write write, long record) {
-    if (record == NULL || Records.isTombstone(record)) {
-      return;
+    if (record != NULL && !Records.isTombstone(record)) {
+      writeTombstone(write, record);
+    } else if (Key.isInSystemTable(write.key.bytes, write.key.prefixOffset)) {
+      // Rule 9: a key fence deletes an absent record, and needs a tombstone nevertheless.
+      write.expiryMillis = NO_EXPIRY;
+      applyPut(write, record);
+      undoLog.enforceSizeBound();
+      long emptyRecord = index.findRecord(write.key);
+      writeTombstone(write, emptyRecord);
+      if (record == NULL) {
+        undoLog.addTombstoneBytes(SlabAllocator.roundUpSize(Records.getSizeBytes(emptyRecord)));
+      }
     }
+  }
+
+  private void writeTombstone(Write write, long record) {
     totals.removeRecord(write.key, record);
     long expiryMillis = Records.getExpiryMillis(record);
     int undoReference = undoLog.saveVersion(record, write.position);
@@ -172,7 +185,7 @@ final class RecordWriter {
         long root = RecordIndex.getRoot(Records.getPartitionHeader(oldRecord));
         OrderedIndex.clearDeletePositions(root, key);
       }
-      if (write.operation == Operation.PUT) {
+      if (write.operation != Operation.RESTORE) {
         undoReference = undoLog.saveVersion(oldRecord, write.position);
       }
       isInPlace =

@@ -32,6 +32,7 @@ final class UndoLog {
     int versionsEnd;
     int locatorsStart;
     long lastPosition;
+    long tombstoneBytes;
   }
 
   private static final int ALIGNMENT_BITS = 3;
@@ -77,6 +78,9 @@ final class UndoLog {
 
   private long sizeBytes;
   private long horizon;
+
+  /** The part of {@link #sizeBytes} that lies in the records' memory. */
+  private long tombstoneBytes;
 
   UndoLog(SlabAllocator allocator, RecordIndex index, ReadCost cost, long maxBytes) {
     this.cost = cost;
@@ -191,6 +195,17 @@ final class UndoLog {
     Segment segment = segments[newestIndex];
     segment.locatorsStart -= Long.BYTES;
     NativeMemory.setLong(segment.address + segment.locatorsStart, locator);
+  }
+
+  /** Counts the last tombstone, which has replaced no record, toward the size until its purge. */
+  void addTombstoneBytes(long blockBytes) {
+    segments[newestIndex].tombstoneBytes += blockBytes;
+    tombstoneBytes += blockBytes;
+    sizeBytes += blockBytes;
+  }
+
+  long getTombstoneBytes() {
+    return tombstoneBytes;
   }
 
   /**
@@ -321,7 +336,9 @@ final class UndoLog {
       index.purgeTombstone(purgedLocators.values[locatorIndex], horizon);
     }
     allocator.freeBlock(segment.address, segment.sizeBytes);
-    sizeBytes -= segment.sizeBytes;
+    sizeBytes -= segment.sizeBytes + segment.tombstoneBytes;
+    tombstoneBytes -= segment.tombstoneBytes;
+    segment.tombstoneBytes = 0;
     segmentCount--;
     oldestIndex = (oldestIndex + 1) % segments.length;
   }

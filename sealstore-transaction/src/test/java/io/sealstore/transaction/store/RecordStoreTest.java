@@ -79,6 +79,21 @@ class RecordStoreTest {
     assertThat(compareAbsence(key, 4, 4)).isEmpty();
   }
 
+  @Test
+  void boundsTombstonesOfAbsentRecordsLikeOldVersions() {
+    int limitBytes = 256 << 10;
+    store.setUndoLimit(limitBytes);
+    long emptyBytes = store.getUsedBytes();
+    for (int position = 1; position <= 20_000; position++) {
+      byte[] sortKey = ByteBuffer.allocate(200).putInt(position).array();
+      applyWrite(store, Key.ofSystemTable("t", new byte[1], sortKey), null, position);
+    }
+
+    assertThat(store.getHorizon()).isBetween(20_000L - limitBytes / 200, 19_900L);
+    assertThat(store.getUndoBytes()).isLessThanOrEqualTo(limitBytes);
+    assertThat(store.getUsedBytes() - emptyBytes).isBetween(0L, limitBytes / 2L);
+  }
+
   private List<VersionedValue> compareAbsence(Key key, long position, long snapshot) {
     var check = new ConditionCheck(List.of(Condition.ofAbsenceSince(key, position)));
     return requireNonNull(check.compareConditions(store, snapshot, ReadCost.PAGE_STEP_COUNT))
