@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -293,6 +294,21 @@ class RepeatScenarioTest {
 
     assertThatThrownBy(() -> sellWithId(laterId)).hasMessageContaining("CANCELLED");
     assertThatThrownBy(() -> sellWithId(earlierId)).hasMessageContaining("CANCELLED");
+  }
+
+  @Test
+  void reportsCommitToCopyWhoseConditionFailsAfterDeletionOfKey() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    List<Precondition> preconditions = List.of(Precondition.ofAbsence(SEAT));
+    Consumer<WriteOperations> writer = writes -> writes.put(SEAT, new byte[1]);
+    var commit =
+        cluster.waitForResult(
+            first.commitConditionally(OPTIONS, transactionId, preconditions, writer));
+    assertThat(deleteKey()).isTrue();
+
+    var copy = second.commitConditionally(OPTIONS, transactionId, preconditions, writer);
+
+    assertThat(cluster.waitForResult(copy).position()).isEqualTo(commit.position());
   }
 
   @Test

@@ -105,6 +105,17 @@ class RepeatTest {
   }
 
   @Test
+  void omitsIdempotencyRecordFromRetry() {
+    var result = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
+    cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+    cluster.acceptCommit();
+
+    assertThat(getValue(result).retries()).singleElement().matches(retry -> retry.key().isEmpty());
+  }
+
+  @Test
   void omitsIdempotencyRecordFromFailure() {
     var result =
         cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
