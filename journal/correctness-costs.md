@@ -26,7 +26,7 @@ These costs were not measured:
 | No recovery from a clean stop's mark, which a volume snapshot can restore | After any stop of the whole cluster, a missing member needs `declare-lost` |
 | Leases at the layout nodes | Trims wait 15 s after the layout servers have restarted |
 | Slow replicas no longer evict each other | A planned epoch change pauses commits for up to 0.9 s, instead of 50 ms, if a member is slow |
-| Long attempts no longer starve | Writers wait for a long attempt that they used to abort: 2.5 s instead of under 40 ms in `long-attempts`. The test's limit for writers was loosened accordingly |
+| Long attempts no longer starve | Writers wait for a long attempt that they used to abort: 2.5 s instead of under 40 ms in `long-attempts`. [Other waits](bug-reservation-limits.md) are still held to 40 ms |
 | Log identity | A node with a former cluster's disk and no layout idles until all but F layout nodes have answered |
 
 Later fixes, which those runs do not include, cost the following:
@@ -35,4 +35,5 @@ Later fixes, which those runs do not include, cost the following:
 - While long attempts get their turns, the other writers of their hot key commit far less: 1,892 instead of 21,129 times in one run of 65 s.
 - A call with an idempotency key and no write commits a fence. A Python commit takes one or two more read barriers.
 - Every link between roles carries up to 2F+1 echoes a second, and replicas decompress each checkpoint chunk.
-- A backlog of expirations, or a shard without a reader, delays the start of every table scan.
+- A backlog of expirations delays the start of a scan of its table.
+- A new client's first read takes a barrier, and each group's second fsync writes one more block.
