@@ -101,7 +101,7 @@ final class ConditionalCommit implements Commit.Listener {
               PrintableIds.formatId(fixedId.cancellation(), fixedId.logId()),
               "the id is that of an earlier commit, which is not sent again; resolve its outcome"));
     }
-    Repeat.startCall(session, options, idempotencyKey, this::checkMinimumPosition, result);
+    Repeat.startCall(session, options, idempotencyKey, this::checkCallerPositions, result);
     return fixedId == null
         ? result
         : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
@@ -277,9 +277,16 @@ final class ConditionalCommit implements Commit.Listener {
     }
   }
 
-  /** Only a reader knows whether a restore has omitted the caller's minimum position. */
-  private void checkMinimumPosition() {
-    if (options.minimumPosition().value() == 0) {
+  /**
+   * Only a reader knows whether a restore has omitted the caller's minimum position. And it would
+   * wait for the position of a condition that the log has not reached, with the commit in flight.
+   */
+  private void checkCallerPositions() {
+    long knownPosition =
+        Math.max(
+            session.getKnownPosition(),
+            fixedId == null ? 0 : fixedId.cancellation().originPosition());
+    if (options.minimumPosition().value() == 0 && findConditionAbove(knownPosition) == null) {
       sendCommit();
       return;
     }
@@ -288,12 +295,33 @@ final class ConditionalCommit implements Commit.Listener {
             .startRequest()
             .handle((position, failure) -> {
               if (failure == null) {
-                sendCommit();
+                handleLatestPosition(position);
               } else {
                 handleFailure((RuntimeException) failure);
               }
               return null;
             });
+  }
+
+  private void handleLatestPosition(Position latestPosition) {
+    Condition condition = findConditionAbove(latestPosition.value());
+    if (condition == null) {
+      sendCommit();
+      return;
+    }
+    String detail =
+        "position=%s is not of this cluster, whose log ends at latestPosition=%s"
+            .formatted(condition.getMinimumPosition(), latestPosition.value());
+    handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, condition.key(), detail));
+  }
+
+  private @Nullable Condition findConditionAbove(long position) {
+    for (Condition condition : conditions) {
+      if (condition.getMinimumPosition() > position) {
+        return condition;
+      }
+    }
+    return null;
   }
 
   /** The caller is likely to read again and to write, so the waiters keep their turns. */

@@ -21,8 +21,8 @@ final class LatestPositionRead extends SingleRequest<Position> {
       Session session, TransactionOptions options, long deadlineNanos, long minimumPosition) {
     super(session, options);
     setDeadlineNanos(deadlineNanos);
-    this.minimumPosition = minimumPosition;
     this.callerPosition = options.minimumPosition().value();
+    this.minimumPosition = Math.max(minimumPosition, callerPosition);
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.internal.ScriptedCluster;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -122,6 +123,19 @@ class RepeatTest {
     cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
     cluster.answerRead(SNAPSHOT, ABSENT);
+    cluster.refuseRequest(ReserveRequest.class, Refusal.Reason.INVALID_REQUEST);
+
+    assertThat(getFailure(result, NotAppliedException.class).getKey()).isEmpty();
+  }
+
+  @Test
+  void omitsReservedIdempotencyRecordFromFailure() {
+    var result = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    long requestId = cluster.receiveRequest(CommitRequest.class).requestId();
+    cluster.sendReply(
+        new CommitReply(
+            requestId, Outcome.ofReservedKey(RECORD_KEY.getHash()), /* isFromLog= */ false));
     cluster.refuseRequest(ReserveRequest.class, Refusal.Reason.INVALID_REQUEST);
 
     assertThat(getFailure(result, NotAppliedException.class).getKey()).isEmpty();
