@@ -14,7 +14,7 @@ earlier records. It does not:
 3. A temporary backup of the cluster's own log shows the records and counters, which are then deleted. They may be of another backup or position.
 4. The restore continues as usual, with a gap that ends above the earlier one. The final digest also proves that nothing remained.
 
-Overwriting without step 3 would serve only the same backup, and would add each counter twice. The fence of log version 1 excluded no client, so it is not taken over.
+Overwriting without step 3 would serve only the same backup, and would add each counter twice. The fence of log version 1 excluded no client, so it is not taken over, and `status` and `restore` advise a new cluster.
 
 **Cost.** A second `restore` ends one that still runs, instead of being refused. It needs temporary disk space for the log so far, and fails on a cluster that is full.
 

@@ -30,8 +30,10 @@ record RestoreTakeover(ClientConfig config, SealstoreClient client, Progress pro
   long takeOverFence(BackupReplay.Settings settings) throws IOException, InterruptedException {
     if (!isFenceAtMost(MAX_EXCLUSIVE_FENCE)) {
       throw new IOException(
-          "clusterId=%s may hold commits of clients; restore into a new cluster"
-              .formatted(config.cluster().clusterId()));
+          "clusterId="
+              + config.cluster().clusterId()
+              + " may hold commits of clients, as after an incomplete restore of version 0.1.0;"
+              + " restore into a new cluster");
     }
     progress.printLine("Replacing an incomplete restore");
     try (var writer = new BulkWriter(config, (_, _) -> {})) {

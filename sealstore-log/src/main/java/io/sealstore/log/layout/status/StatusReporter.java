@@ -347,7 +347,8 @@ public final class StatusReporter {
       problems.add(
           new Problem(
               "The cluster holds an incomplete restore, and refuses reads.",
-              "Wait for 'sealstore restore'. If none is running, restore again."));
+              "Wait for 'sealstore restore'. If none is running, restore again, into a new cluster"
+                  + " if version 0.1.0 began the restore."));
     }
   }
 
