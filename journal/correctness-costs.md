@@ -33,6 +33,9 @@ Later fixes, which those runs do not include, cost the following:
 
 - Parity in the indexes and replay tables made replay 0 to 23% slower in three noisy pairs of runs, and needs an estimated 25 MB of heap.
 - While long attempts get their turns, the other writers of their hot key commit far less: 1,892 instead of 21,129 times in one run of 65 s.
+- Many Python clients that increment one key commit far less, because they now take [turns](bug-hot-key-starvation.md), one at a time, and a turn lasts four HTTP requests. In single runs of 6 or 10 s
+  on an overloaded machine, 8 clients reached 85 to 133% of the commits of 0.2.0, 24 reached 71%, 64 reached 23% and 128 reached 38%. Every turn of those runs committed, and no fence was involved.
+  With 128 clients, the slowest call took 4.9 s, whereas six calls of 0.2.0 timed out.
 - A call with an idempotency key and no write commits a fence. A Python commit takes one or two more read barriers.
 - Every link between roles carries up to 2F+1 echoes a second, and replicas decompress each checkpoint chunk.
 - A backlog of expirations delays the start of a scan of its table.
