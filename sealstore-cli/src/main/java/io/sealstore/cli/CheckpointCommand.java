@@ -2,9 +2,11 @@ package io.sealstore.cli;
 
 import io.sealstore.Position;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.TrimReport;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,6 +17,8 @@ import picocli.CommandLine.Option;
 /** {@code sealstore checkpoint}. */
 @Command(name = "checkpoint", description = "Checkpoint every shard and trim the log.")
 final class CheckpointCommand implements Callable<Integer> {
+  private static final int UNTRIMMED_REPLICA_EXIT_CODE = 3;
+
   @Mixin ConfigOption config;
   @Mixin OutputOption output;
 
@@ -28,10 +32,15 @@ final class CheckpointCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
       long trimOffset = admin.runCheckpoint(Duration.ofSeconds(timeoutSeconds));
+      TrimReport report = TrimReport.fetchReport(admin, trimOffset);
+      List<String> nodeIds = report.untrimmedNodeIds();
+      String text = "Checkpointed, and trimmed the log below offset " + trimOffset + ".";
       output.printResult(
-          Map.of("trimPosition", Position.pack(trimOffset, 0)),
-          "Checkpointed, and trimmed the log below offset " + trimOffset + ".");
+          Map.of("trimPosition", Position.pack(trimOffset, 0), "untrimmedNodes", nodeIds),
+          nodeIds.isEmpty()
+              ? text
+              : text + " The storage nodes=" + nodeIds + " may still hold those entries.");
+      return report.hasUntrimmedReplica() ? UNTRIMMED_REPLICA_EXIT_CODE : ExitCode.OK;
     }
-    return ExitCode.OK;
   }
 }

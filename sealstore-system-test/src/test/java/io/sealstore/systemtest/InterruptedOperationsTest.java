@@ -106,6 +106,27 @@ class InterruptedOperationsTest {
   }
 
   @Test
+  void namesStorageNodeThatCheckpointHasNotTrimmed() throws Exception {
+    try (var cluster = new ProcessCluster(directory, new LocalTopology(1, 1, 1, 0, 1, 1, 1));
+        ProxyNetwork network = cluster.startNodesWithProxies()) {
+      var rule =
+          new ProxyNetwork.Rule(
+              (sourceId, targetId) ->
+                  targetId.equals("storage-1") && sourceId.matches("(reader|storage)-.*"),
+              ProxyNetwork.INFINITE_DELAY);
+      network.addRule(rule);
+
+      CommandResult result = cluster.runSubcommand("checkpoint", "--timeout", 120);
+
+      assertThat(result.output()).contains("nodes=[storage-1]");
+      assertThat(result.exitCode()).isEqualTo(3);
+      network.removeRule(rule);
+      assertThat(cluster.runSubcommand("checkpoint", "--json").parseJson().get("untrimmedNodes"))
+          .isEmpty();
+    }
+  }
+
+  @Test
   void connectsToSecondAddressOfHostName(@TempDir Path files) throws Exception {
     try (var cluster = ProcessCluster.startCluster(directory, 0)) {
       Path hosts = Files.writeString(files.resolve("hosts"), "127.0.0.2 db\n127.0.0.1 db\n");

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -266,6 +267,13 @@ public final class ClusterAdmin implements AutoCloseable {
             nodeId ->
                 client.sendRequest(nodeId, CheckpointRequest::new, CheckpointReply.class, timeout))
         .runCheckpoint(timeout);
+  }
+
+  /** Completes with the durable trim offset of a storage node, or empty if it reports none. */
+  CompletableFuture<OptionalLong> fetchTrimOffset(String nodeId) {
+    return fetchMetrics(nodeId)
+        .thenApply(reply -> OptionalLong.of(getSampleValue(reply, "storage_trim_offset")))
+        .exceptionally(_ -> OptionalLong.empty());
   }
 
   /** Asks all readers, and returns soon after {@code isSufficient} accepts their digests. */
