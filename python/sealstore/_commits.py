@@ -6,13 +6,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from ._contention import is_queue_refusal
-from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
-from ._gateways import TRANSIENT_REASONS, Deadline, Gateways
+from ._errors import NotAppliedError, OutcomeUnknownError
+from ._gateways import TRANSIENT_REASONS, Deadline, Gateways, is_single_copy_refusal
 from ._log import KnownLog
 from ._values import IdempotencyKey, Json
-
-# These hold only for one copy of a request, and a proxy may have sent another.
-SINGLE_COPY_REASONS = (*TRANSIENT_REASONS, "disk_full", "memory_full")
 
 
 @dataclass
@@ -147,7 +144,7 @@ class Committer:
         try:
             return self._gateways.send_once("commit", request, deadline)
         except NotAppliedError as error:
-            if error.reason not in SINGLE_COPY_REASONS or isinstance(error, UnsentRequestError):
+            if not is_single_copy_refusal(error):
                 raise
             failure = error
         except OutcomeUnknownError as error:

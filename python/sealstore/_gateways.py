@@ -34,6 +34,9 @@ MAX_BACKOFF_SECONDS = 0.5
 
 TRANSIENT_REASONS = ("overloaded", "unavailable")
 
+# These hold only for one copy of a request, and a proxy may have sent another.
+SINGLE_COPY_REASONS = (*TRANSIENT_REASONS, "disk_full", "memory_full")
+
 # A node gives these before it handles the request, for its own roles, host name or credentials.
 NODE_REASONS = ("not_found", "foreign_origin", "permission_denied")
 
@@ -183,13 +186,20 @@ class Gateways:
 
     def send_deletion(self, operation: str, body: Json, deadline: Deadline) -> Json:
         """Does not repeat a request without a reply, because the count of its deleted records would be lost."""
-        while True:
-            try:
-                return self.send_once(operation, body, deadline, MAX_TIMEOUT_SECONDS)
-            except NotAppliedError as error:
-                if not is_gateway_failure(error):
-                    raise
-                deadline.wait_for_retry(error)
+        may_have_copy = False
+        try:
+            while True:
+                try:
+                    return self.send_once(operation, body, deadline, MAX_TIMEOUT_SECONDS)
+                except NotAppliedError as error:
+                    may_have_copy |= is_single_copy_refusal(error)
+                    if not is_gateway_failure(error):
+                        raise
+                    deadline.wait_for_retry(error)
+        except NotAppliedError as error:
+            if may_have_copy:
+                raise OutcomeUnknownError(f"the deletion was refused, but a proxy may have repeated it: {error}") from error
+            raise
 
     def send_once(self, operation: str, body: Json, deadline: Deadline, timeout_seconds: float | None = None) -> Json:
         """Sends the request to the first gateway that handles it, and leaves that after a failure or a timeout."""
@@ -227,6 +237,11 @@ class Gateways:
 def is_gateway_failure(error: NotAppliedError | OutcomeUnknownError) -> bool:
     """Returns whether another gateway, or the same one later, could give another answer."""
     return error.reason in TRANSIENT_REASONS if isinstance(error, NotAppliedError) else not error.is_forgotten
+
+
+def is_single_copy_refusal(error: NotAppliedError) -> bool:
+    """Returns whether another copy of the refused request could have taken effect, or still can."""
+    return error.reason in SINGLE_COPY_REASONS and not isinstance(error, UnsentRequestError)
 
 
 def is_open(idle_connection: http.client.HTTPConnection) -> bool:

@@ -19,6 +19,7 @@ from datetime import datetime, timedelta, timezone
 from unittest import mock
 
 from sealstore import Client, IdempotencyKey, Key, NotAppliedError, OutcomeUnknownError
+from sealstore._gateways import Deadline
 
 URL = os.environ["SEALSTORE_URL"]
 TIMEOUT_SECONDS = 120
@@ -553,6 +554,21 @@ class ClientTest(unittest.TestCase):
             with self.assertRaises(OutcomeUnknownError):
                 self.connect_with_faults(faults).delete_range("python-test", self.partition)
             self.assertEqual(len(self.client.scan("python-test", self.partition)), 2100 - 2048)
+
+    def test_reports_unknown_outcome_of_deletion_whose_repeat_by_proxy_is_refused(self):
+        for refusal in (create_refusal(507, "disk_full"), create_refusal(503, "overloaded")):
+            self.put_value(self.seat, "sold")
+            delayed_deletions = []
+            client = self.connect_with_faults(itertools.repeat(lambda forward: delayed_deletions.append(forward) or refusal))
+            # The second backoff finds that the timeout has passed.
+            with mock.patch.object(Deadline, "wait_for_retry", side_effect=[None, NotAppliedError("timeout", "")]):
+                self.assertRaises(OutcomeUnknownError, client.delete_range, "python-test", self.partition)
+            delayed_deletions[0]()
+            self.assertEqual(self.client.get_records([self.seat]), [None])
+
+    def test_reports_invalid_deletion_as_not_applied(self):
+        client = self.connect_with_faults([lambda _: create_refusal(400, "invalid_request")])
+        self.assertRaises(NotAppliedError, client.delete_idempotency_key, self.partition)
 
     def test_deletes_idempotency_keys(self):
         def add_once(name):
