@@ -22,5 +22,6 @@ and within the completion of the failed future comes from a handler of it. Then 
 
 **Cost.** The deletions of one attempt scan one after the other. A queued write that exceeds a limit of the transaction fails the commit instead of its own call.
 A handler that continues on another thread, or that is added after the failure, still fails the transaction.
+A subclass of the future could notice that a handler exists, but not whether it will recover or only logs. The second kind would then commit without its deletion, or not, depending on timing, which is worse than a failure without effect.
 
 **Tests.** `DeletionTest`, from `keepsPutsThatFollowUnfinishedDeletion` to `failsTransactionWhoseQueuedWriteExceedsLimit`.
