@@ -16,3 +16,6 @@ stack trace is wrong too: an expected failure whose assumption fails has it ther
 have missed `@Disabled` and every later test.
 
 **Test.** With `java.io.tmpdir` on a tmpfs, `FileDiskTest` skips its eviction test, and `scripts/list-skipped-tests` names it and exits with 1.
+
+Two more survived a later run. `10-deletion-at-old-snapshot` had depended on one of the 200 seeds, and `15-stale-layout-blocks-admission` on a test whose stale layout a later rule no longer confirmed.
+Both now have a directed test, as has `13-reader-uses-own-clock`, which only the 96th seed caught.

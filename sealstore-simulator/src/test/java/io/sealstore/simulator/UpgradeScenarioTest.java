@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data directories that name no log start, and one of them can be of a former log. */
@@ -207,9 +209,14 @@ class UpgradeScenarioTest {
     assertThat(cluster.getLayout().epoch()).isLessThan(9);
   }
 
-  /** The two layouts share only layout-1, which does not return. */
-  @Test
-  void admitsCurrentServerAfterStaleOneOfShrunkenGroup() throws IOException {
+  /**
+   * The two layouts share only layout-1, which does not return. Replicas that start with the stale
+   * server confirm its layout.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsCurrentServerAfterStaleOneOfShrunkenGroup(boolean startsReplicasFirst)
+      throws IOException {
     cluster.close();
     cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 0));
     cluster.createLog();
@@ -223,6 +230,11 @@ class UpgradeScenarioTest {
     cluster.putRecords(TABLE, RECORD_COUNT);
     cluster.convertToVersion2();
     cluster.getNode("layout-0").start();
+    if (startsReplicasFirst) {
+      Stream.of("storage-0", "storage-1", "storage-2")
+          .map(cluster::getNode)
+          .forEach(SimulatedNode::start);
+    }
     cluster.runFor(Duration.ofSeconds(2));
 
     // It then hears of the stale layout before it has read its own.

@@ -26,6 +26,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.transaction.Row;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -205,6 +206,15 @@ class DeletionTest {
 
     assertThat(getFailure(tx.commit(), IllegalArgumentException.class))
         .hasMessageContaining("writeCount=20001");
+  }
+
+  /** A stale snapshot would leave records whose commits were acknowledged before the call. */
+  @Test
+  void scansAfterBarrierEvenIfOptionsAllowStaleReads() {
+    var unusedResult = cluster.client.deleteRange(DEFAULT.withReadMode(ReadMode.STALE), PARTITION);
+
+    assertThat(cluster.receiveRequest(ScanRequest.class).selector().mode())
+        .isEqualTo(SnapshotSelector.Mode.FRESH);
   }
 
   /** Replay then aborts a delayed page if another transaction has written one of its keys. */
