@@ -282,6 +282,11 @@ public final class ReadBarrier {
   private void finishIfConfirmed(Round round) {
     if (round.watermark >= Layout.FIRST_OFFSET && isConfirmed(round)) {
       preferredReplicaMask = round.confirmationMask;
+      // A new caller's round can reach the other stripe before the timer restarts the stalled one.
+      int oldestStripeIndex = rounds.getFirst().stripeIndex;
+      if (oldestStripeIndex != round.stripeIndex && !probe.reachesStripe(oldestStripeIndex)) {
+        stripeChangeCount.increment();
+      }
       while (rounds.contains(round)) {
         for (Waiter waiter : rounds.removeFirst().waiters) {
           LongConsumer callback = waiter.callback;
