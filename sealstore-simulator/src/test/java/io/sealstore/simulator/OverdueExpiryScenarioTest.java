@@ -495,8 +495,7 @@ class OverdueExpiryScenarioTest {
   }
 
   /** Writes a new key of the scanned table every millisecond, for 20 s. */
-  private static void startWriter(
-      SimulatedCluster target, BiConsumer<WriteOperations, Key> writer) {
+  static void startWriter(SimulatedCluster target, BiConsumer<WriteOperations, Key> writer) {
     SimulatedClient owner = target.connectClient();
     for (int index = 0; index < 20_000; index++) {
       Key key = Key.of("presale", "p" + index);
@@ -531,7 +530,7 @@ class OverdueExpiryScenarioTest {
     return startTableScan(client, keys);
   }
 
-  private static CompletableFuture<?> startTableScan(AsyncSealstoreClient scanner, List<Key> keys) {
+  static CompletableFuture<?> startTableScan(AsyncSealstoreClient scanner, List<Key> keys) {
     return scanner.scanTable(
         TransactionOptions.DEFAULT,
         "presale",

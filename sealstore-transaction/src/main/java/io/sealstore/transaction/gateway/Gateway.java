@@ -102,11 +102,7 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      var options = new ReadRouter.ReadOptions(call.session().id, request.priority());
-      startRead(
-          call,
-          request.selector(),
-          () -> router.routeRead(options, request.selector(), request.keys(), call::sendReply));
+      startRead(call, request.selector(), () -> batcher.overdueGuard.routeRead(call, request));
     }
   }
 

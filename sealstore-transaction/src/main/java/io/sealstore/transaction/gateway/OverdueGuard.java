@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketSet;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
@@ -12,6 +14,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -20,8 +23,8 @@ import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.time.ClusterClock;
 
 /**
- * Orders delayed commits and new table scans after the deletes of overdue records (rule 13). It
- * only delays them, so no verdict depends on a clock.
+ * Orders delayed commits, fresh reads and new table scans after the deletes of overdue records
+ * (rule 13). It only delays them, so no verdict depends on a clock.
  */
 final class OverdueGuard {
   private static final long SAMPLE_INTERVAL_NANOS = Timing.MAX_LAG_NANOS / 2;
@@ -73,16 +76,50 @@ final class OverdueGuard {
   }
 
   /**
+   * Routes {@code read}. The shards of a split read wait for the deletes of its overdue records,
+   * but answer at the snapshot that was fixed before. So a fresh one that returns any runs once
+   * more.
+   */
+  void routeRead(ClientCall call, ReadRequest read) {
+    var options = new ReadRouter.ReadOptions(call.session().id, read.priority());
+    if (read.selector().mode() != Mode.FRESH || read.keys().size() < 2) {
+      router.routeRead(options, read.selector(), read.keys(), call::sendReply);
+      return;
+    }
+    router.routeRead(
+        options,
+        read.selector(),
+        read.keys(),
+        reply -> {
+          if (reply instanceof ReadReply first && hasOverdueValue(first)) {
+            router.routeRead(options, read.selector(), read.keys(), call::sendReply);
+          } else {
+            call.sendReply(reply);
+          }
+        });
+  }
+
+  private boolean hasOverdueValue(ReadReply reply) {
+    long overdueMillis = getOverdueMillis();
+    return reply.values().stream()
+        .anyMatch(value ->
+            value.expiryMillis() != Mutation.NO_EXPIRY && value.expiryMillis() <= overdueMillis);
+  }
+
+  /**
    * Routes {@code scan}. A fresh snapshot follows the deletes of its table's records that are
    * overdue now.
    */
   void routeTableScan(ClientCall call, TableScanRequest scan) {
     if (scan.selector().mode() == Mode.FRESH) {
-      awaitDeletes(
-          call,
-          scan,
-          /* firstOverdueMillis= */ 0,
-          environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS);
+      long deadlineNanos = environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS;
+      // A reader that is behind reports nothing about the records that it has yet to replay.
+      router.resolveSelector(
+          new SnapshotSelector(Mode.FRESH, 0, 0),
+          call::sendReply,
+          barrier ->
+              awaitDeletes(
+                  call, scan, barrier.position(), /* firstOverdueMillis= */ 0, deadlineNanos));
     } else {
       router.routeTableScan(call.session().id, scan, call::sendReply);
     }
@@ -90,13 +127,17 @@ final class OverdueGuard {
 
   /** Later pages must use the first one's snapshot, so no reader could wait for a delete. */
   private void awaitDeletes(
-      ClientCall call, TableScanRequest scan, long firstOverdueMillis, long deadlineNanos) {
+      ClientCall call,
+      TableScanRequest scan,
+      long snapshot,
+      long firstOverdueMillis,
+      long deadlineNanos) {
     long overdueMillis =
         firstOverdueMillis == 0 && clock.hasLogTime() ? getOverdueMillis() : firstOverdueMillis;
     // After a pause the time is unknown, and any record with an expiry time may be overdue.
     if (readers.hasReaderForEveryShard()
         && !hasRecordExpiringBy(
-            scan.table(), overdueMillis == 0 ? Long.MAX_VALUE : overdueMillis)) {
+            scan.table(), snapshot, overdueMillis == 0 ? Long.MAX_VALUE : overdueMillis)) {
       router.routeTableScan(call.session().id, scan, call::sendReply);
     } else if (environment.getNanoTime() >= deadlineNanos) {
       String detail =
@@ -106,7 +147,8 @@ final class OverdueGuard {
       call.sendReply(new Refusal(0, Reason.UNAVAILABLE, detail));
     } else {
       environment.schedule(
-          Timing.TICK_NANOS, () -> awaitDeletes(call, scan, overdueMillis, deadlineNanos));
+          Timing.TICK_NANOS,
+          () -> awaitDeletes(call, scan, snapshot, overdueMillis, deadlineNanos));
     }
   }
 
@@ -157,7 +199,14 @@ final class OverdueGuard {
     return readers.checkExpiringRecords(
         submission.readBuckets(),
         record.snapshot(),
+        Math.min(record.snapshot(), getOverdueSnapshot(nowNanos)),
         expiry -> expiry.earliestMillis() <= overdueMillis);
+  }
+
+  /** Returns a snapshot after which records were written too recently to be overdue. */
+  private long getOverdueSnapshot(long nowNanos) {
+    boolean isOutdated = nowNanos - olderSample.timeNanos() > 2 * Timing.MAX_LAG_NANOS;
+    return olderSample.snapshot() != 0 && isOutdated ? Long.MAX_VALUE : olderSample.snapshot();
   }
 
   private boolean mayBeDelayed(Submission submission, long nowNanos) {
@@ -168,7 +217,7 @@ final class OverdueGuard {
     return submission.isResubmission() || !hasRecentSnapshot;
   }
 
-  private boolean hasRecordExpiringBy(String table, long timeMillis) {
+  private boolean hasRecordExpiringBy(String table, long snapshot, long timeMillis) {
     int tableGroup;
     try {
       tableGroup = TableExpiry.getTableGroup(Key.ofScannedTable(table).getEncoded(), 0);
@@ -177,7 +226,8 @@ final class OverdueGuard {
     }
     return readers.checkExpiringRecords(
         BucketSet.ALL,
-        readers.getNewestSnapshot(),
+        snapshot,
+        snapshot,
         expiry -> expiry.tableGroup() == tableGroup && expiry.earliestMillis() <= timeMillis);
   }
 

@@ -233,7 +233,7 @@ final class ReadRouter {
   }
 
   /** Replaces {@link Mode#FRESH} by the position that a read barrier returns. */
-  private void resolveSelector(
+  void resolveSelector(
       SnapshotSelector selector,
       Consumer<ClientMessage> onRefusal,
       Consumer<SnapshotSelector> action) {

@@ -168,10 +168,14 @@ final class ReaderPool {
 
   /**
    * Returns whether a shard of {@code buckets} may have a record that {@code expiryFilter} selects
-   * and that is unchanged since {@code snapshot}. Its reader is then polled next.
+   * and that is unchanged since {@code snapshot}. Its reader is then polled next. The report of a
+   * responsive reader must be of {@code minReportSnapshot} or later.
    */
   boolean checkExpiringRecords(
-      BucketSet buckets, long snapshot, Predicate<TableExpiry> expiryFilter) {
+      BucketSet buckets,
+      long snapshot,
+      long minReportSnapshot,
+      Predicate<TableExpiry> expiryFilter) {
     boolean hasRecord = false;
     for (int shard : listShards(buckets)) {
       RemoteReader chosen = chosenReaders[shard];
@@ -182,7 +186,8 @@ final class ReaderPool {
                     reader.buckets.contains(shardRanges[shard])
                         && reader.expirySnapshot >= snapshot
                         && reader.earliestExpiries.stream().noneMatch(expiryFilter));
-      } else if (chosen.earliestExpiries.stream().anyMatch(expiryFilter)) {
+      } else if (chosen.expirySnapshot < minReportSnapshot
+          || chosen.earliestExpiries.stream().anyMatch(expiryFilter)) {
         chosen.needsPoll = true;
         hasRecord = true;
       }

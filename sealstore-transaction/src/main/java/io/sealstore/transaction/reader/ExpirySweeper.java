@@ -15,7 +15,6 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -63,27 +62,12 @@ final class ExpirySweeper {
     final List<Long> unansweredRequestIds = new ArrayList<>();
     long lastCommitPosition;
 
-    Round(
-        Map<Key, Long> records,
-        List<TableExpiry> earliestExpiries,
-        Set<Key> queuedKeys,
-        long deadlineNanos,
-        int gatewayIndex) {
+    Round(Map<Key, Long> records, Set<Key> queuedKeys, long deadlineNanos, int gatewayIndex) {
       this.records = records;
       this.queuedKeys = queuedKeys;
-      this.earliestExpiries = earliestExpiries;
+      this.earliestExpiries = TableExpiry.selectEarliest(TableExpiry.streamExpiries(records));
       this.deadlineNanos = deadlineNanos;
       this.gatewayIndex = gatewayIndex;
-    }
-
-    /** Returns the earliest time of the table of {@code key}, which is one of {@link #records}. */
-    long getEarliestMillis(Key key) {
-      int group = TableExpiry.getTableGroup(key.getEncoded(), 0);
-      return earliestExpiries.stream()
-          .filter(expiry -> expiry.tableGroup() == group)
-          .findFirst()
-          .orElseThrow()
-          .earliestMillis();
     }
   }
 
@@ -99,7 +83,7 @@ final class ExpirySweeper {
   private final long clientId;
   private final SweepGateway gateway;
   private final ReservedSweeps reservedSweeps;
-  private final SweepProgress progress = new SweepProgress();
+  private final ReplayTimeBound replayTime;
 
   /** The overdue records that reads wait for. The next round deletes them ahead of a backlog. */
   private final Set<Key> awaitedKeys = new LinkedHashSet<>();
@@ -112,7 +96,10 @@ final class ExpirySweeper {
 
   private long overdueMillis;
 
-  /** Lower bounds of the expiry times of the records that have left the store's expiry queue. */
+  /** The applied offset for which {@link #overdueMillis} holds. */
+  private long checkedOffset;
+
+  /** Lower bounds of the due times of the records that have left the store's expiry queue. */
   private List<TableExpiry> takenExpiries = List.of();
 
   private long timeWaitEndNanos = Long.MAX_VALUE;
@@ -133,6 +120,7 @@ final class ExpirySweeper {
     this.clientId = environment.getRandom().nextLong();
     this.gateway = new SweepGateway(context, shard.index());
     this.reservedSweeps = new ReservedSweeps(environment, gateway, expiredCounter);
+    this.replayTime = new ReplayTimeBound(context);
     environment.addMessageHandler(
         CommitReply.class, (_, reply) -> handleReply(reply.requestId(), reply.outcome()));
     environment.addMessageHandler(Refusal.class, (_, refusal) -> handleRefusal(refusal));
@@ -151,7 +139,7 @@ final class ExpirySweeper {
    * soon.
    */
   boolean checkOverdueRecord(RecordStore store, Key key, long timeMillis) {
-    boolean isOverdue = hasExpired(store.getExpiryMillis(key), timeMillis);
+    boolean isOverdue = store.hasExpired(key, timeMillis);
     if (isOverdue && awaitedKeys.size() < MAX_AWAITED_KEY_COUNT) {
       awaitedKeys.add(key);
     }
@@ -172,28 +160,19 @@ final class ExpirySweeper {
     return nowNanos < timeWaitEndNanos;
   }
 
-  /**
-   * Returns lower bounds of the live records' expiry times, as {@link SweepProgress} counts them,
-   * unless the disks refuse deletes.
-   */
+  /** Returns lower bounds of the live records' due times, unless the disks refuse deletes. */
   List<TableExpiry> findEarliestExpiries(RecordStore store) {
     return environment.getNanoTime() < diskFullEndNanos
         ? List.of()
         : TableExpiry.selectEarliest(
-            Stream.concat(
-                takenExpiries.stream(),
-                store.findEarliestExpiries().stream().map(progress::raiseExpiry)));
+            Stream.concat(takenExpiries.stream(), store.findEarliestExpiries().stream()));
   }
 
   /** Advances the sweep of {@code state}, which must be readable and recent. */
   void continueSweep(ShardState state) {
     while (!rounds.isEmpty() && hasEnded(rounds.element(), state)) {
       Round round = rounds.remove();
-      round.records.forEach((key, expiryMillis) -> {
-        if (state.getStore().requeueExpiry(key, expiryMillis)) {
-          progress.recordRequeue(key, round.getEarliestMillis(key));
-        }
-      });
+      round.records.forEach(state.getStore()::requeueExpiry);
       round.unansweredRequestIds.forEach(transactionsByRequestId::remove);
       if (!round.unansweredRequestIds.isEmpty()) {
         gateway.leaveGateway(round.gatewayIndex);
@@ -205,12 +184,22 @@ final class ExpirySweeper {
         backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
       }
       updateOverdueTime(state.getStore());
+    } else if (overdueMillis == 0
+        && state.getAppliedOffset() != checkedOffset
+        && state.getStore().hasDueExpiry(computeOverdueMillis())) {
+      // A reader that catches up replays records that are already overdue.
+      updateOverdueTime(state.getStore());
     }
+    checkedOffset = state.getAppliedOffset();
     reservedSweeps.continueSweeps(state);
   }
 
+  private long computeOverdueMillis() {
+    return clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+  }
+
   private void updateOverdueTime(RecordStore store) {
-    long timeMillis = clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+    long timeMillis = computeOverdueMillis();
     takenExpiries =
         TableExpiry.selectEarliest(
             Stream.concat(
@@ -220,10 +209,6 @@ final class ExpirySweeper {
         findEarliestExpiries(store).stream()
             .anyMatch(expiry -> expiry.earliestMillis() <= timeMillis);
     overdueMillis = hasOverdueRecord ? timeMillis : 0;
-  }
-
-  private static boolean hasExpired(long expiryMillis, long timeMillis) {
-    return expiryMillis != Mutation.NO_EXPIRY && expiryMillis <= timeMillis;
   }
 
   /** Until this reader has applied a round's commits, their records would be swept again. */
@@ -236,6 +221,8 @@ final class ExpirySweeper {
   /** Returns whether more records may be due. */
   private boolean startRound(ShardState state) {
     RecordStore store = state.getStore();
+    long passedMillis = clock.getPassedMillis();
+    store.setMinDueMillis(Math.min(passedMillis, replayTime.advanceBound(state, passedMillis)));
     // During a pause of the sweep, only the records that reads wait for are due.
     boolean isPaused = environment.getNanoTime() < resumeNanos;
     long nowMillis =
@@ -244,24 +231,16 @@ final class ExpirySweeper {
         store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
     records
         .entrySet()
-        .removeIf(record ->
-            reservedSweeps.tryAddRecord(
-                record.getKey(), record.getValue(), progress.getSweptMillis(record.getKey())));
-    List<TableExpiry> earliestExpiries =
-        TableExpiry.selectEarliest(TableExpiry.streamExpiries(records).map(progress::raiseExpiry));
-    // Entries that this reader has yet to receive may have been written since the last one.
-    progress.recordRound(
-        Math.min(nowMillis, state.getReplayer().getBatchTimeMillis()),
-        store.findEarliestExpiries());
+        .removeIf(record -> reservedSweeps.tryAddRecord(record.getKey(), record.getValue()));
     List<Key> keys = new ArrayList<>(records.keySet());
     // These stay in the expiry queue.
     Set<Key> queuedKeys = new HashSet<>();
     for (Key key : awaitedKeys) {
-      long expiryMillis = store.getExpiryMillis(key);
-      if (hasExpired(expiryMillis, clock.getPassedMillis())
+      if (store.hasExpired(key, passedMillis)
           && !records.containsKey(key)
           && !isInOpenRound(key)
-          && !reservedSweeps.tryAddRecord(key, expiryMillis, progress.getSweptMillis(key))) {
+          && !reservedSweeps.containsRecord(key)
+          && !reservedSweeps.tryAddRecord(key, passedMillis)) {
         keys.add(key);
         queuedKeys.add(key);
       }
@@ -275,7 +254,6 @@ final class ExpirySweeper {
       var round =
           new Round(
               records,
-              earliestExpiries,
               queuedKeys,
               environment.getNanoTime() + Timing.MAX_LAG_NANOS,
               gateway.getIndex());
@@ -354,13 +332,11 @@ final class ExpirySweeper {
         backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
       }
     }
-    Round round = transaction.round();
-    round
+    transaction
+        .round()
         .records
         .entrySet()
-        .removeIf(record ->
-            reservedSweeps.tryAddAbsentRecord(
-                record.getKey(), record.getValue(), round.getEarliestMillis(record.getKey())));
+        .removeIf(record -> reservedSweeps.tryAddAbsentRecord(record.getKey(), record.getValue()));
   }
 
   private void pauseSweep(long durationNanos) {

@@ -49,9 +49,6 @@ final class ReservedSweeps {
     /** These have left the store's expiry queue. The first ones are claimed as writes. */
     final SequencedMap<Key, Long> records = new LinkedHashMap<>();
 
-    /** For each of {@link #records}, the time from which it counts as expired. */
-    final Map<Key, Long> countedTimes = new HashMap<>();
-
     List<Key> claimedKeys = List.of();
     State state = State.IDLE;
     long deadlineNanos;
@@ -93,35 +90,33 @@ final class ReservedSweeps {
     }
   }
 
-  /**
-   * Takes over a record that has left the expiry queue, if its partition is contended. It counts as
-   * expiring no earlier than {@code sweptMillis}, see {@link SweepProgress}.
-   */
-  boolean tryAddRecord(Key key, long expiryMillis, long sweptMillis) {
+  /** Takes over a record that has left the expiry queue, if its partition is contended. */
+  boolean tryAddRecord(Key key, long dueMillis) {
     Partition partition =
         partitionsByHash.isEmpty() ? null : partitionsByHash.get(key.getPartitionHash());
     if (partition == null || partition.records.size() >= MAX_KEY_COUNT) {
       return false;
     }
-    partition.records.put(key, expiryMillis);
-    partition.countedTimes.merge(key, Math.max(expiryMillis, sweptMillis), Math::min);
+    partition.records.put(key, dueMillis);
     if (partition.state == State.IDLE) {
       enterState(partition, State.APPLYING, 0);
     }
     return true;
   }
 
-  /** As {@link #tryAddRecord}, for an expiry time that may be stale and so must replace none. */
-  boolean tryAddAbsentRecord(Key key, long expiryMillis, long sweptMillis) {
+  /** As {@link #tryAddRecord}, for a due time that may be stale and so must replace none. */
+  boolean tryAddAbsentRecord(Key key, long dueMillis) {
+    return !containsRecord(key) && tryAddRecord(key, dueMillis);
+  }
+
+  boolean containsRecord(Key key) {
     Partition partition = partitionsByHash.get(key.getPartitionHash());
-    return partition != null
-        && !partition.records.containsKey(key)
-        && tryAddRecord(key, expiryMillis, sweptMillis);
+    return partition != null && partition.records.containsKey(key);
   }
 
   Stream<TableExpiry> streamExpiries() {
     return partitionsByHash.values().stream()
-        .flatMap(partition -> TableExpiry.streamExpiries(partition.countedTimes));
+        .flatMap(partition -> TableExpiry.streamExpiries(partition.records));
   }
 
   void continueSweeps(ShardState state) {
@@ -197,13 +192,12 @@ final class ReservedSweeps {
     awaitReply(partition, State.COMMITTING, requestId, Timing.MAX_LAG_NANOS);
   }
 
-  /** A record that was rewritten with another expiry time has a new element in the expiry queue. */
+  /** A record that was rewritten with a later expiry time has a new element in the expiry queue. */
   private static void removeChangedRecords(Partition partition, RecordStore store) {
     partition
         .records
         .entrySet()
-        .removeIf(record -> store.getExpiryMillis(record.getKey()) != record.getValue());
-    partition.countedTimes.keySet().retainAll(partition.records.keySet());
+        .removeIf(record -> !store.hasExpired(record.getKey(), record.getValue()));
   }
 
   private void releaseReservation(Partition partition) {

@@ -5,14 +5,14 @@ import io.sealstore.protocol.transaction.Mutation;
 import java.util.Map;
 
 /**
- * The expiry times of the live records, in a binary min-heap outside the Java heap. A write leaves
- * the element of the overwritten version in place. Such stale elements are dropped when they are
- * due, or once they are the majority. A record may return to an earlier expiry time, so an element
- * also has a hash of its version, and its {@link Parity}, in bits of the locator that the index
- * ignores.
+ * The {@linkplain RecordStore#setMinDueMillis due times} of the live records, in a binary min-heap
+ * outside the Java heap. A write leaves the element of the overwritten version in place. Such stale
+ * elements are dropped when they are due, or once they are the majority. A record may return to an
+ * earlier expiry time, so an element also has a hash of its version, and its {@link Parity}, in
+ * bits of the locator that the index ignores.
  *
  * <pre>
- * element = i64 expiryMillis, i64 locator
+ * element = i64 dueMillis, i64 locator
  * </pre>
  */
 final class ExpiryQueue {
@@ -49,11 +49,11 @@ final class ExpiryQueue {
   }
 
   /** Notes the write of {@code version}. Either expiry time may be {@code NO_EXPIRY}. */
-  void updateExpiry(KeySlice key, long version, long oldMillis, long newMillis) {
+  void updateExpiry(KeySlice key, long version, long oldMillis, long newMillis, long minDueMillis) {
     recordCount -= oldMillis != Mutation.NO_EXPIRY ? 1 : 0;
     if (newMillis != Mutation.NO_EXPIRY) {
       recordCount++;
-      addElement(newMillis, key, version);
+      addElement(Math.max(newMillis, minDueMillis), key, version);
       removeStaleElements(EXAMINED_COUNT_PER_INSERTION);
     }
   }
@@ -65,7 +65,7 @@ final class ExpiryQueue {
     return elementCount < startCount;
   }
 
-  /** Removes the earliest element, and adds the expiry times of its records to {@code records}. */
+  /** Removes the earliest element, and adds the due times of its records to {@code records}. */
   void takeFirstElement(Map<Key, Long> records) {
     findRecords(0);
     for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
@@ -76,7 +76,7 @@ final class ExpiryQueue {
     removeElement(0);
   }
 
-  /** Returns a lower bound of the queued expiry times. Drops a bounded number of stale elements. */
+  /** Returns a lower bound of the queued due times. Drops a bounded number of stale elements. */
   long findEarliestMillis() {
     for (int count = 0; count < EXAMINED_COUNT_PER_STEP && elementCount > 0; count++) {
       findRecords(0);

@@ -255,12 +255,12 @@ final class RecordIndex {
   }
 
   /**
-   * Adds the live records that {@code locator} may stand for and that have {@code expiryMillis}.
+   * Adds the live records that {@code locator} may stand for and that expire by {@code dueMillis}.
    */
-  void collectExpiringRecords(long locator, long expiryMillis, LongList records) {
+  void collectExpiringRecords(long locator, long dueMillis, LongList records) {
     for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
       long record = getBlock(slot);
-      if (!Records.isTombstone(record) && Records.getExpiryMillis(record) == expiryMillis) {
+      if (Records.hasExpired(record, dueMillis)) {
         records.add(record);
       }
     }

@@ -5,7 +5,6 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -262,6 +261,15 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return readCost;
   }
 
+  /**
+   * A record's <i>due time</i> is its expiry time, or the {@code minDueMillis} at its write if that
+   * is later. Otherwise a table would always have overdue records while clients write past times.
+   */
+  public void setMinDueMillis(long minDueMillis) {
+    flushWrites();
+    expiries.setMinDueMillis(minDueMillis);
+  }
+
   /** Returns lower bounds of the times that {@link #takeExpiredRecords} can return. */
   public List<TableExpiry> findEarliestExpiries() {
     flushWrites();
@@ -275,9 +283,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   }
 
   /**
-   * Returns about {@code maxCount} or fewer live records that expire by {@code nowMillis}, with
-   * their expiry times. They stay readable. No later call returns them before {@link
-   * #requeueExpiry}.
+   * Returns about {@code maxCount} or fewer live records that are due by {@code nowMillis}, with
+   * their due times. They stay readable. No later call returns them before {@link #requeueExpiry}.
    */
   public Map<Key, Long> takeExpiredRecords(long nowMillis, int maxCount) {
     flushWrites();
@@ -285,29 +292,21 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   }
 
   /**
-   * Undoes {@link #takeExpiredRecords} for {@code key}, if it still has {@code expiryMillis}, and
-   * returns whether it has.
+   * Undoes {@link #takeExpiredRecords} for {@code key}, if it still expires by {@code dueMillis}.
    */
-  public boolean requeueExpiry(Key key, long expiryMillis) {
+  public void requeueExpiry(Key key, long dueMillis) {
     flushWrites();
     long record = index.findRecord(readKey.wrapKey(key));
-    boolean isUnchanged =
-        record != NULL
-            && !Records.isTombstone(record)
-            && Records.getExpiryMillis(record) == expiryMillis;
-    if (isUnchanged) {
-      expiries.getQueue(readKey).addElement(expiryMillis, readKey, Records.getVersion(record));
+    if (record != NULL && Records.hasExpired(record, dueMillis)) {
+      expiries.getQueue(readKey).addElement(dueMillis, readKey, Records.getVersion(record));
     }
-    return isUnchanged;
   }
 
-  /** Returns the expiry time of the live record {@code key}, or {@link Mutation#NO_EXPIRY}. */
-  public long getExpiryMillis(Key key) {
+  /** Returns whether {@code key} is a live record that expires by {@code timeMillis}. */
+  public boolean hasExpired(Key key, long timeMillis) {
     flushWrites();
     long record = index.findRecord(readKey.wrapKey(key));
-    return record == NULL || Records.isTombstone(record)
-        ? Mutation.NO_EXPIRY
-        : Records.getExpiryMillis(record);
+    return record != NULL && Records.hasExpired(record, timeMillis);
   }
 
   /** Returns the number of live records with an expiry time, without the buffered writes. */

@@ -105,6 +105,11 @@ final class Records {
         : Mutation.NO_EXPIRY;
   }
 
+  /** Returns false for a tombstone. */
+  static boolean hasExpired(long record, long timeMillis) {
+    return !isTombstone(record) && hasExpiry(record) && getExpiryMillis(record) <= timeMillis;
+  }
+
   /** Follows a write of the header, which clears the expiry time. The block must have room. */
   static void setExpiryMillis(long record, long expiryMillis) {
     setLong(record, getLong(record) | 1);

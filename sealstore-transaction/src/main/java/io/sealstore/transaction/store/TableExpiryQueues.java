@@ -20,6 +20,7 @@ final class TableExpiryQueues {
   private final RecordIndex index;
   private final Int2ObjectHashMap<ExpiryQueue> queuesByGroup = new Int2ObjectHashMap<>();
   private long recordCount;
+  private long minDueMillis;
 
   TableExpiryQueues(SlabAllocator allocator, RecordIndex index) {
     this.allocator = allocator;
@@ -31,12 +32,16 @@ final class TableExpiryQueues {
     return recordCount;
   }
 
+  void setMinDueMillis(long minDueMillis) {
+    this.minDueMillis = minDueMillis;
+  }
+
   /** See {@link ExpiryQueue#updateExpiry}. */
   void updateExpiry(KeySlice key, long version, long oldMillis, long newMillis) {
     if (oldMillis != Mutation.NO_EXPIRY || newMillis != Mutation.NO_EXPIRY) {
       ExpiryQueue queue = getQueue(key);
       recordCount -= queue.getRecordCount();
-      queue.updateExpiry(key, version, oldMillis, newMillis);
+      queue.updateExpiry(key, version, oldMillis, newMillis, minDueMillis);
       recordCount += queue.getRecordCount();
     }
   }
@@ -57,8 +62,8 @@ final class TableExpiryQueues {
   }
 
   /**
-   * Removes up to {@code maxCount} due elements, from the queues in turn, and returns the expiry
-   * times of their records.
+   * Removes up to {@code maxCount} due elements, from the queues in turn, and returns the due times
+   * of their records.
    */
   Map<Key, Long> takeDueRecords(long nowMillis, int maxCount) {
     Map<Key, Long> records = new LinkedHashMap<>();
@@ -74,7 +79,7 @@ final class TableExpiryQueues {
     return records;
   }
 
-  /** Returns a lower bound of the expiry times for each queue that is not empty. */
+  /** Returns a lower bound of the due times for each queue that is not empty. */
   List<TableExpiry> findEarliestExpiries() {
     List<TableExpiry> expiries = new ArrayList<>();
     queuesByGroup.forEachInt((group, queue) -> {

@@ -52,6 +52,25 @@ class ExpiryQueueTest {
   }
 
   @Test
+  void keepsDueTimeOfRecordWithPastExpiryTimeUntilItIsRenewed() {
+    Key earlierKey = Key.of("hold", "earlier");
+    Key laterKey = Key.of("hold", "later");
+    putRecord(earlierKey, 10);
+    store.setMinDueMillis(100);
+    putRecord(laterKey, 1);
+    store.setMinDueMillis(200);
+
+    assertThat(store.takeExpiredRecords(99, 10)).isEqualTo(Map.of(earlierKey, 10L));
+    store.takeExpiredRecords(100, 10).forEach(store::requeueExpiry);
+    assertThat(store.takeExpiredRecords(100, 10)).isEqualTo(Map.of(laterKey, 100L));
+
+    putRecord(laterKey, 300);
+    store.requeueExpiry(laterKey, 100);
+    assertThat(store.takeExpiredRecords(299, 10)).isEmpty();
+    assertThat(store.takeExpiredRecords(300, 10)).isEqualTo(Map.of(laterKey, 300L));
+  }
+
+  @Test
   void needsNoMoreMemoryWhenRecordsAreRenewedBeforeTheyExpire() {
     long[] usedBytes = new long[2];
     for (int pass = 0; pass < 200; pass++) {

@@ -1,0 +1,158 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ReaderMessage.ClockReply;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No overdue hold is returned or sold, although its shard's readers or the snapshot are behind. */
+class ReaderCatchUpScenarioTest {
+  private static final Key HOLD = findKey("hold", /* shardIndex= */ 0);
+  private static final Key TICKET = findKey("ticket", /* shardIndex= */ 1);
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
+
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+  private final MessageRule sweeps = holdSweeps(cluster);
+
+  /** The entries arrive at different times between two rounds of clock readings. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 40, 70})
+  void returnsNoOverdueHoldToReadThatAwaitsItsReplay(int delayMillis) {
+    MessageRule entries = commitUnreplayedHold();
+    var read = client.runReadOnly(view -> view.get(HOLD));
+
+    finishReplay(entries, Duration.ofMillis(delayMillis));
+
+    assertThat(cluster.waitForResult(read).value()).isEmpty();
+  }
+
+  @Test
+  void returnsNoOverdueHoldToTableScanThatAwaitsItsReplay() {
+    MessageRule entries = commitUnreplayedHold();
+    List<Key> keys = new ArrayList<>();
+    var scan =
+        client.scanTable(
+            TransactionOptions.DEFAULT,
+            "hold",
+            page -> {
+              page.forEach(record -> keys.add(record.key()));
+              return CompletableFuture.<Void>completedFuture(null);
+            });
+
+    finishReplay(entries, Duration.ofMillis(50));
+    cluster.waitForResult(scan);
+
+    assertThat(keys).isEmpty();
+  }
+
+  /** The hold's shard has two of the keys, so it holds the read instead of refusing it. */
+  @Test
+  void returnsNoOverdueHoldToReadOfTwoShardsThatAwaitsItsDelete() {
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    cluster.runFor(Duration.ofSeconds(5));
+    var read =
+        client.runReadOnly(
+            view -> view.getAll(List.of(HOLD, HOLD.withSortKey(new byte[1]), TICKET)));
+    cluster.runFor(Duration.ofMillis(500));
+
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
+  }
+
+  /** The purchase has read the hold in time, from a reader that has failed since. */
+  @Test
+  void withholdsDelayedCommitWhoseOverdueHoldAwaitsItsReplay() {
+    MessageRule entries = commitUnreplayedHold();
+    long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
+    var purchase =
+        new TransactionRecord(
+            new TransactionId(1, 0, 1),
+            snapshot,
+            snapshot,
+            new ReadSet(new long[] {HOLD.getHash()}, List.of()),
+            List.of(Mutation.ofPut(TICKET, new byte[1])),
+            List.of());
+    cluster
+        .getOperator()
+        .sendRequest(
+            "gateway-0", id -> new CommitRequest(id, Priority.NORMAL, false, purchase, List.of()));
+
+    finishReplay(entries, Duration.ofMillis(50));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(TICKET))).value())
+        .isEmpty();
+  }
+
+  /** The readers go on answering the gateways and reading the clocks, as just after a pause. */
+  private MessageRule commitUnreplayedHold() {
+    commitWrites(writes -> writes.put(TICKET.withSortKey(new byte[1]), new byte[1]));
+    cluster.runFor(Duration.ofSeconds(1));
+    List<String> readerIds =
+        cluster.getNodes(Role.READER).stream()
+            .filter(reader -> reader.getHealth().readerBuckets().from() == 0)
+            .map(SimulatedNode::getId)
+            .toList();
+    MessageRule entries =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                readerIds.contains(sent.receiverId())
+                    && !(sent.message() instanceof ClockReply)
+                    && !sent.senderId().startsWith("gateway"));
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    cluster.runFor(Duration.ofSeconds(5));
+    return entries;
+  }
+
+  private void finishReplay(MessageRule entries, Duration delay) {
+    cluster.runFor(delay);
+    entries.releaseMessages();
+    cluster.runFor(Duration.ofMillis(500));
+    sweeps.releaseMessages();
+  }
+
+  private void commitWrites(Consumer<WriteOperations> writer) {
+    cluster.waitForResult(client.commitConditionally(TransactionOptions.DEFAULT, Map.of(), writer));
+  }
+
+  private static Key findKey(String table, int shardIndex) {
+    BucketRange buckets = BucketRange.ofShard(shardIndex, 2);
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> Key.of(table, "p" + index))
+        .filter(key -> buckets.contains(BucketRange.getBucket(key.getPartitionHash())))
+        .findFirst()
+        .orElseThrow();
+  }
+}
