@@ -8,6 +8,6 @@
 
 **Fix.** Outside a clock's own round, its known error only decreases. That alone still failed if the clock jumped back during the suspension, so a process's own wall clock no longer confirms its monotonic clock, unless it is a source.
 
-**Limit.** While the layout servers decide no round, a suspension stays unnoticed if most other clocks that answer have lost at least as much time during it. See [the suspension of a host](bug-clock-suspended-host-expires-holds-early.md).
+**Limit.** While the layout servers decide no round, a suspension stays unnoticed if most other clocks that answer have lost at least as much time during it, until a node that kept running replies. See [the suspension of a host](bug-clock-suspended-host-expires-holds-early.md).
 
 **Tests.** In `ClusterTimeScenarioTest`, `keepsTimeToLiveAfterSuspensionBesideSlowClock` and `keepsTimeToLiveIfClockJumpsBackDuringSuspension`. The expiry model has only decided rounds.

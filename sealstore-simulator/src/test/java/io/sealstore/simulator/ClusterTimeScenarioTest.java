@@ -246,11 +246,75 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-clock-suspended-host-expires-holds-early.md")
   void keepsTimeToLiveAfterJointSuspensionOfTwoDomains() {
     startClusterAtToleranceZero(/* gatewayDomain= */ "host-3");
     commitWithoutExpiry();
     suspendGatewayAndReader(/* onSuspension= */ () -> {});
+
+    commitHold();
+    List.of("reader", "gateway").forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
+    assertExpiresOnTime();
+  }
+
+  @Test
+  void keepsTimeToLiveAfterJointSuspensionOfThreeHostsWhileLayoutServerIsDown() {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (String nodeId : List.of("node-0", "node-1", "node-2")) {
+      nodes.add(new Topology.Node(nodeId, LOG_ROLES, nodeId, 0));
+    }
+    nodes.add(new Topology.Node("gateway", List.of(Role.GATEWAY), "gateway", 0));
+    nodes.add(new Topology.Node("reader", List.of(Role.READER), "reader", 0));
+    startNodes(/* tolerance= */ 1, nodes);
+    cluster.getNode("node-2").kill();
+    cluster.runFor(OUTAGE);
+    commitWithoutExpiry();
+    List<String> suspendedIds = List.of("node-1", "gateway", "reader");
+    suspendNodes(suspendedIds, /* onSuspension= */ () -> {});
+    cluster.runFor(OUTAGE);
+
+    commitHold();
+    suspendedIds.forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
+    assertExpiresOnTime();
+  }
+
+  /** The connection to the running host must be opened again, so the suspended ones reply first. */
+  @Test
+  void keepsTimeToLiveOfCommitThatArrivesAtEndOfJointSuspension() {
+    assertKeepsHoldIfRunningHostRepliesAfter(Duration.ofMillis(300));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-clock-suspended-host-expires-holds-early.md")
+  void keepsTimeToLiveAfterJointSuspensionWhileNoRunningHostReplies() {
+    assertKeepsHoldIfRunningHostRepliesAfter(Duration.ofMillis(900));
+  }
+
+  private void assertKeepsHoldIfRunningHostRepliesAfter(Duration delay) {
+    startClusterAtToleranceZero(/* gatewayDomain= */ "host-3");
+    commitWithoutExpiry();
+    List<String> suspendedIds = List.of("gateway", "reader");
+    suspendNodes(suspendedIds, /* onSuspension= */ () -> {});
+    MessageRule replies =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                sent -> sent.message() instanceof ClockReply && sent.senderId().equals("log"));
+    var commit = startCommit(writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE));
+    cluster.runFor(delay);
+    replies.dropMessages();
+    cluster.waitForResult(commit);
+    suspendedIds.forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
+
+    cluster.runFor(TIME_TO_LIVE.minus(delay).minusMillis(300));
+    assertThat(hasHold()).isTrue();
+  }
+
+  @Test
+  void keepsTimeToLiveIfRunningHostRestartsDuringJointSuspension() {
+    startClusterAtToleranceZero(/* gatewayDomain= */ "host-3");
+    cluster.runFor(OUTAGE.multipliedBy(2));
+    commitWithoutExpiry();
+    suspendGatewayAndReader(() -> restartNode("log"));
 
     commitHold();
     List.of("reader", "gateway").forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
@@ -294,7 +358,11 @@ class ClusterTimeScenarioTest {
   }
 
   private void suspendGatewayAndReader(Runnable onSuspension) {
-    List<String> suspendedIds = List.of("gateway", "reader");
+    suspendNodes(List.of("gateway", "reader"), onSuspension);
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private void suspendNodes(List<String> suspendedIds, Runnable onSuspension) {
     suspendedIds.forEach(nodeId -> getProcess(nodeId).suspend());
     onSuspension.run();
     cluster.runFor(OUTAGE);
@@ -302,7 +370,6 @@ class ClusterTimeScenarioTest {
       setClockError(nodeId, OUTAGE.negated());
       getProcess(nodeId).resume();
     }
-    cluster.runFor(Duration.ofSeconds(1));
   }
 
   private void delayClockReplies(List<String> senderIds) {

@@ -99,9 +99,12 @@ public sealed interface ReaderMessage extends Message {
   @WireId(21)
   record ClockRequest(long incarnation, long sendNanos) implements ReaderMessage {}
 
-  /** The wall clock of the node when it received {@code request}. */
+  /**
+   * The wall clock of the node when it received {@code request}, and a lower bound of how long it
+   * had run, which no clock jump advances.
+   */
   @WireId(22)
-  record ClockReply(ClockRequest request, String nodeId, long wallClockMillis)
+  record ClockReply(ClockRequest request, String nodeId, long wallClockMillis, long runTimeMillis)
       implements ReaderMessage {}
 
   /** From a gateway to the sequencer. */

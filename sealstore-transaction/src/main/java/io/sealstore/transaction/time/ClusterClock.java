@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the sources do not decide a round, rounds go to all nodes. The last decided bounds then
  * remain in use for as long as most clocks confirm their continuation by the monotonic clock. A
- * wrong clock confirms them too, after the subtraction of its known error.
+ * wrong clock confirms them too, after the subtraction of its known error. Clocks that were
+ * suspended together would confirm each other, so a node that kept running overrules them.
  */
 public final class ClusterClock {
   private static final long ROUND_INTERVAL_NANOS = Timing.RETRY_INTERVAL_NANOS;
@@ -35,6 +36,9 @@ public final class ClusterClock {
   /** A larger difference between two clocks is a jump or a suspension, and not drift. */
   private static final long MAX_DIVERGENCE_MILLIS = 1000;
 
+  /** After a suspension, a member that kept running has this long to reconnect and reply. */
+  private static final long CONFIRMATION_DELAY_NANOS = Timing.MAX_LAG_NANOS / 2;
+
   private final NodeContext context;
   private final Environment environment;
   private final Runnable onBounds;
@@ -43,6 +47,7 @@ public final class ClusterClock {
   private final Deque<ClockRound> rounds = new ArrayDeque<>();
 
   private final ClockErrors errors = new ClockErrors(MAX_DIVERGENCE_MILLIS);
+  private final SuspensionDetector suspensions = new SuspensionDetector(MAX_DIVERGENCE_MILLIS);
   private ClockSources sources;
   private long startedRoundNumber;
   private long lastStartNanos = Long.MIN_VALUE;
@@ -82,12 +87,16 @@ public final class ClusterClock {
 
   /** Makes a node answer the requests of the others. */
   public static void startSource(Environment environment) {
+    var runTime = new RunTimeClock(environment);
     environment.addMessageHandler(
         ClockRequest.class,
         (sender, request) ->
             sender.send(
                 new ClockReply(
-                    request, environment.getSelf().nodeId(), environment.getWallClockMillis())));
+                    request,
+                    environment.getSelf().nodeId(),
+                    environment.getWallClockMillis(),
+                    runTime.getRunTimeMillis())));
   }
 
   /** Returns the number of the next round that starts. */
@@ -176,10 +185,14 @@ public final class ClusterClock {
     checkWallClockMillis = wallClockMillis;
     if (Math.max(elapsedMillis, divergenceMillis) > MAX_DIVERGENCE_MILLIS) {
       logOffsetMillis -= elapsedMillis;
-      hasLogTime = false;
-      rounds.clear();
-      startRound();
+      restartRounds();
     }
+  }
+
+  private void restartRounds() {
+    hasLogTime = false;
+    rounds.clear();
+    startRound();
   }
 
   private void handleTick() {
@@ -208,7 +221,14 @@ public final class ClusterClock {
   }
 
   private void handleReply(ClockReply reply) {
+    if (reply.request().incarnation() != environment.getSelf().incarnation()) {
+      return;
+    }
     checkContinuity();
+    if (suspensions.checkReply(reply, checkNanos)) {
+      decidedBounds = null;
+      restartRounds();
+    }
     recordError(reply);
     ClockRound round = findRound(reply.request());
     if (round == null) {
@@ -234,8 +254,7 @@ public final class ClusterClock {
   /** Over a longer time, a jump or the drift of the monotonic clock could pass for an error. */
   private void recordError(ClockReply reply) {
     if (bounds != null
-        && NANOSECONDS.toMillis(checkNanos - bounds.startNanos()) < MAX_DIVERGENCE_MILLIS
-        && reply.request().incarnation() == environment.getSelf().incarnation()) {
+        && NANOSECONDS.toMillis(checkNanos - bounds.startNanos()) < MAX_DIVERGENCE_MILLIS) {
       errors.recordReading(
           reply.nodeId(), reply.wallClockMillis(), reply.request().sendNanos(), checkNanos, bounds);
     }
@@ -243,8 +262,7 @@ public final class ClusterClock {
 
   private @Nullable ClockRound findRound(ClockRequest request) {
     for (ClockRound round : rounds) {
-      if (round.startNanos == request.sendNanos()
-          && request.incarnation() == environment.getSelf().incarnation()) {
+      if (round.startNanos == request.sendNanos()) {
         return round;
       }
     }
@@ -258,6 +276,11 @@ public final class ClusterClock {
     boolean isConfirmed =
         decidedBounds != null
             && median.computeDistanceMillis(decidedBounds) <= MAX_DIVERGENCE_MILLIS;
+    if (isConfirmed
+        && !round.hasAllMembers()
+        && checkNanos - requireNonNull(decidedBounds).startNanos() < CONFIRMATION_DELAY_NANOS) {
+      return;
+    }
     if (!round.sources.hasStandInMajority()) {
       TimeBounds voterBounds = round.computeVoterBounds(errors);
       updateLogTime(round, sourceBounds == null ? voterBounds : sourceBounds, voterBounds);
