@@ -4,11 +4,12 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.Position;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.EpochChange;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,10 @@ public record StatusReport(
     List<Problem> problems,
     List<EpochChange> epochChanges) {
 
-  /** Returns whether there is no problem and every node has answered. */
+  /** Returns whether there is no problem. A node that has not answered is one. */
   @JsonProperty
   public boolean isHealthy() {
-    return problems.isEmpty() && nodes.stream().allMatch(Node::up);
+    return problems.isEmpty();
   }
 
   /** Returns the address of the status page on a node that is up, if one serves HTTP. */
@@ -64,6 +65,9 @@ public record StatusReport(
   static StatusReport fromClusterStatus(ClusterStatus status, List<Node> nodes, int tolerance) {
     Layout layout = status.layout();
     Optional<Problem> mismatch = Problem.findToleranceMismatch(tolerance, layout);
+    List<Problem> problems = new ArrayList<>(status.listAllProblems());
+    mismatch.ifPresent(problems::add);
+    findSilentNodes(status, nodes).ifPresent(problems::add);
     return new StatusReport(
         layout.epoch(),
         status.isAvailable(),
@@ -72,8 +76,27 @@ public record StatusReport(
         Position.getSnapshotAt(Math.max(0, status.watermark() - 1)),
         Position.pack(status.trimOffset(), 0),
         nodes,
-        Stream.concat(status.listAllProblems().stream(), mismatch.stream()).distinct().toList(),
+        problems.stream().distinct().toList(),
         status.epochChanges());
+  }
+
+  /** Omits the nodes that {@code status} itself reports as down. */
+  private static Optional<Problem> findSilentNodes(ClusterStatus status, List<Node> nodes) {
+    List<Node> silentNodes =
+        nodes.stream()
+            .filter(node -> !node.up())
+            .filter(
+                node -> Redundancy.findNode(status, node.id()).map(NodeStatus::isUp).orElse(true))
+            .toList();
+    return silentNodes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Problem(
+                "The nodes=%s do not answer this command: %s."
+                    .formatted(
+                        silentNodes.stream().map(Node::id).toList(),
+                        silentNodes.stream().map(Node::error).toList()),
+                "Start them if they have just stopped or are new. If they run, check their load, their address in this cluster file, and the network and credentials between this machine and them."));
   }
 
   static StatusReport createWithoutLayout(List<Node> nodes) {
