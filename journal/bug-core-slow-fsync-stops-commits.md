@@ -22,7 +22,8 @@ Commits in 90 s, of 16 clients with a timeout of 30 s, in one run each on an ove
 
 With 0.8 s and a timeout of 5 s, 0.2.0 committed 577 and the earlier fix 522. With 1.2 s both committed under 30, so the remainder was hardly a regression.
 
-**Cost.** After a disk stall, the next hole can take up to 30 s to be filled, if no later entry of its stripe completes and the epoch does not end.
+**Cost.** After a disk stall, the sequencer would wait up to 30 s to fill the next hole, if no later entry of its stripe completes. The disks are then idle, so the layout servers end
+the epoch first. In 192 simulations of a stall of 0.8 to 9 s, followed by a gateway that dies or pauses with an offset, the next commit took at most 1.14 s, against 0.08 s without the stall (`DiskStallScenarioTest`).
 
 **Limit.** A write of over 10 s, which is two fsyncs, counts as a hung disk.
 
