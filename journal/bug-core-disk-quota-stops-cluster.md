@@ -25,7 +25,23 @@ A trial now only raises the limit, and the first that fails is repeated twice af
 
 **Cost.** A failing trial can fail a concurrent write, which ends that incarnation. So a confirmed quota is tried again only while the log is idle.
 That still took the whole quota every 5 s, and in one of four reruns all replicas restarted. It is now tried again only after the disk has been full (`triesConfirmedQuotaAgainOnlyAfterDiskWasFull`).
-The three trials that find a quota remain: in one of five later runs, one replica restarted during the load, and no commit failed.
+The three trials that find a quota remained: in one of five later runs, one replica restarted during the load, and no commit failed.
+
+## A write that meets a trial
+
+A write, creation or rename that fails for lack of space is now repeated for 1 s (`SpaceRetry`). A lock would not reach the trials of other processes. An fsync is never repeated, and neither is
+a write on a file system such as NFS, where it can report the loss of an earlier write.
+
+| Shared Btrfs quota, under load | Before | After |
+|---|---|---|
+| Runs with a failed write, of six | 1 | 0 |
+| Failed operations in three runs, while another program makes a trial every second | 38 | 0 |
+
+`StateFile` also decided on its second copy by `statvfs`, and now makes a trial.
+
+**Cost.** If the space is really gone, the node restarts 1 s later. Each write of a state file makes one more small trial.
+
+**Tests.** `SpaceRetryTest.completesWriteAfterTrialHasFreedItsSpace` and `StateFileTest`.
 
 ## A quota that is lowered or used up
 

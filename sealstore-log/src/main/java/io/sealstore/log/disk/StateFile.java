@@ -152,7 +152,8 @@ public final class StateFile<T extends Record> {
 
   private byte[] encodeContents(Directory directory, T value) throws IOException {
     byte[] copy = envelope.encode(value);
-    if (!hasSecondCopy || directory.getFreeBytes() < 2L * copy.length + MIN_FREE_BYTES_FOR_COPY) {
+    long requiredBytes = 2L * copy.length + MIN_FREE_BYTES_FOR_COPY;
+    if (!hasSecondCopy || directory.measureFreeBytes(requiredBytes) < requiredBytes) {
       return copy;
     }
     int position = Math.ceilDiv(copy.length, Directory.BLOCK_BYTES) * Directory.BLOCK_BYTES;

@@ -38,10 +38,17 @@ public final class FileDirectory implements Directory {
 
   private final Path path;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+  private final SpaceRetry spaceRetry;
   private @Nullable FileStore fileStore;
 
   public FileDirectory(Path path) {
+    this(path, SpaceRetry::waitBeforeRetry);
+  }
+
+  /** {@code retryDelay} runs after an operation has failed for lack of space. */
+  FileDirectory(Path path, Runnable retryDelay) {
     this.path = path;
+    this.spaceRetry = new SpaceRetry(() -> getFileStore().type(), retryDelay);
   }
 
   @Override
@@ -53,7 +60,7 @@ public final class FileDirectory implements Directory {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    return register(new ChannelFile(openPrivateFile(path.resolve(name), CREATE, READ, WRITE)));
+    return register(new ChannelFile(openChannel(name, CREATE, READ, WRITE)));
   }
 
   @Override
@@ -78,7 +85,8 @@ public final class FileDirectory implements Directory {
 
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
-    Files.move(path.resolve(sourceName), path.resolve(targetName), ATOMIC_MOVE);
+    spaceRetry.runOperation(
+        () -> Files.move(path.resolve(sourceName), path.resolve(targetName), ATOMIC_MOVE));
   }
 
   @Override
@@ -151,7 +159,11 @@ public final class FileDirectory implements Directory {
   }
 
   private FileChannel openDirectChannel(String name) throws IOException {
-    return openPrivateFile(path.resolve(name), CREATE, READ, WRITE, DIRECT);
+    return openChannel(name, CREATE, READ, WRITE, DIRECT);
+  }
+
+  private FileChannel openChannel(String name, OpenOption... options) throws IOException {
+    return spaceRetry.runOperation(() -> openPrivateFile(path.resolve(name), options));
   }
 
   /** A tmpfs has no device below its page cache, and refuses O_DIRECT before Linux 6.6. */
@@ -268,7 +280,9 @@ public final class FileDirectory implements Directory {
     public void write(ByteBuffer source, long position) throws IOException {
       long basePosition = position - source.position();
       while (source.hasRemaining()) {
-        int count = channel.write(sliceTransfer(source), basePosition + source.position());
+        int count =
+            spaceRetry.runOperation(
+                () -> channel.write(sliceTransfer(source), basePosition + source.position()));
         source.position(source.position() + count);
       }
     }

@@ -19,7 +19,6 @@ final class TrialAllocation {
   private static final int STEP_COUNT = 64;
   private static final long MIN_STEP_BYTES = 64 << 10;
   private static final int OWNER_READ_WRITE = 0b110_000_000;
-  private static final int EDQUOT = 122;
 
   private static final MethodHandle CREATE =
       findFunction(
@@ -71,6 +70,6 @@ final class TrialAllocation {
   }
 
   private static boolean isQuotaExceeded(MemorySegment state) {
-    return state.get(JAVA_INT, NativeFunctions.ERRNO_OFFSET) == EDQUOT;
+    return state.get(JAVA_INT, NativeFunctions.ERRNO_OFFSET) == NativeFunctions.EDQUOT;
   }
 }

@@ -2,7 +2,6 @@ package io.sealstore.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealstore.log.storage.file.FileSettings;
 import java.nio.file.Files;
@@ -26,7 +25,7 @@ class InodesTest {
     try {
       assertThat(new FileDirectory(path).getFreeBytes()).isEqualTo(SIZE_BYTES);
     } finally {
-      unmountFileSystem();
+      Tmpfs.unmountFileSystem(path);
     }
   }
 
@@ -47,17 +46,11 @@ class InodesTest {
       directory.deleteFile("file-1");
       assertThat(directory.getFreeBytes()).isBetween(1L, FileSettings.DEFAULT.minFreeBytes());
     } finally {
-      unmountFileSystem();
+      Tmpfs.unmountFileSystem(path);
     }
   }
 
   private void mountFileSystem(int inodeCount) throws Exception {
-    String options = "size=" + SIZE_BYTES + ",nr_inodes=" + inodeCount;
-    var mount = new ProcessBuilder("mount", "-t", "tmpfs", "-o", options, "none", "" + path);
-    assumeTrue(mount.start().waitFor() == 0, "mounting a tmpfs needs CAP_SYS_ADMIN");
-  }
-
-  private void unmountFileSystem() throws Exception {
-    assertThat(new ProcessBuilder("umount", "" + path).start().waitFor()).isZero();
+    Tmpfs.mountFileSystem(path, "size=" + SIZE_BYTES + ",nr_inodes=" + inodeCount);
   }
 }
