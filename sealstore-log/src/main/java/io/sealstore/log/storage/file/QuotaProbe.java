@@ -10,10 +10,7 @@ import java.util.random.RandomGenerator;
  * untried space. Only the tasks of one queue use an instance.
  */
 final class QuotaProbe {
-  /**
-   * A quota is tried again, because it may be raised, when the log has not changed for this many
-   * polls.
-   */
+  /** A quota may be raised, so it is tried again after this many polls. */
   private static final int RETRY_POLL_COUNT = 50;
 
   /** The trials of replicas that share a quota can overlap, so the first that fails is repeated. */
@@ -29,8 +26,7 @@ final class QuotaProbe {
 
   private boolean hasQuota;
   private boolean wasFullSinceTrial;
-  private long lastUsedBytes;
-  private int unchangedPollCount;
+  private long pollCountSinceTrial;
 
   QuotaProbe(long seed) {
     random = new SplittableRandom(seed);
@@ -54,15 +50,14 @@ final class QuotaProbe {
    */
   long limitFreeBytes(Directory directory, long freeBytes, long usedBytes, long reserveBytes)
       throws IOException {
-    unchangedPollCount = usedBytes == lastUsedBytes ? unchangedPollCount + 1 : 0;
-    lastUsedBytes = usedBytes;
+    pollCountSinceTrial++;
     long leftBytes = limitBytes - usedBytes;
     long trialBytes = Math.min(2 * reserveBytes + usedBytes, freeBytes / Directory.TRIAL_DIVISOR);
-    // A trial that fails can fail a concurrent write too, so a known quota is tried only while
-    // idle, and only if it has caused refusals.
+    // A trial that fails delays concurrent writes, and can fail those of other programs. So a known
+    // quota is tried only if it has caused refusals.
     boolean isDue =
         hasQuota
-            ? wasFullSinceTrial && unchangedPollCount >= RETRY_POLL_COUNT && leftBytes < trialBytes
+            ? wasFullSinceTrial && pollCountSinceTrial >= RETRY_POLL_COUNT && leftBytes < trialBytes
             : leftBytes < trialBytes / 2;
     if (isDue
         || (pendingConfirmationCount > 0 && random.nextInt(MEAN_CONFIRMATION_POLL_COUNT) == 0)) {
@@ -72,7 +67,7 @@ final class QuotaProbe {
       hasQuota = allocatedBytes < trialBytes;
       pendingConfirmationCount = hasQuota ? confirmationCount : 0;
       limitBytes = Math.max(limitBytes, usedBytes + allocatedBytes);
-      unchangedPollCount = 0;
+      pollCountSinceTrial = 0;
       wasFullSinceTrial = false;
     }
     // An unconfirmed result must not make the disk full.

@@ -53,6 +53,21 @@ class QuotaProbeTest {
     assertThat(pollWhileIdle()).isEqualTo(QUOTA_BYTES + 100);
   }
 
+  @Test
+  void findsRaisedQuotaWhileFullDiskStoresDeletes() throws IOException {
+    directory.allocatableBytes = QUOTA_BYTES;
+    assertThat(pollWhileIdle()).isEqualTo(QUOTA_BYTES);
+    directory.allocatableBytes = 100 * QUOTA_BYTES;
+
+    long freeBytes = 0;
+    for (int usedBytes = 1; usedBytes <= 60; usedBytes++) {
+      probe.recordFullDisk();
+      freeBytes = pollFreeBytes(usedBytes);
+    }
+
+    assertThat(freeBytes).isGreaterThan(QUOTA_BYTES);
+  }
+
   private long pollWhileIdle() throws IOException {
     for (int pollCount = 0; pollCount < 200; pollCount++) {
       pollFreeBytes(/* usedBytes= */ 0);
