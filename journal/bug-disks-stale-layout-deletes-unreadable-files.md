@@ -9,6 +9,6 @@ The argument that at most F nodes delete had assumed that all of them ask about 
 
 **Fix.** It needs F+1 reports. They come from named incarnations, so that the layout runs. Or else this node is a member, and every other node of the role has answered without a later layout.
 
-**Cost.** After a stop of all nodes, an unreadable file beside any other node of the role that is down still needs an operator.
+**Cost.** After a stop of all nodes, an unreadable file beside any other silent node of the role needed an operator, until [the layout nodes were asked too](bug-two-unreadable-state-files.md).
 
 **Test.** `StaleLayoutScenarioTest.keepsUnreadableFilesOfCurrentServers`.

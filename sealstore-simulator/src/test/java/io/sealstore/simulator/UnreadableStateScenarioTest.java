@@ -88,7 +88,7 @@ class UnreadableStateScenarioTest {
     new ConvergenceCheck(cluster).waitUntilConverged();
   }
 
-  private static String getFileName(SimulatedNode node) {
+  static String getFileName(SimulatedNode node) {
     return node.hasRole(Role.LAYOUT) ? "layout" : "storage.state";
   }
 }

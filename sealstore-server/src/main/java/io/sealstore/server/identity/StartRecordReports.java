@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The start records that other nodes have last reported (rule 4). */
 final class StartRecordReports {
@@ -19,6 +20,11 @@ final class StartRecordReports {
 
   boolean hasReport(String nodeId) {
     return reportsByNodeId.containsKey(nodeId);
+  }
+
+  @Nullable Member findReporter(String nodeId) {
+    LayoutReport report = reportsByNodeId.get(nodeId);
+    return report == null ? null : report.server();
   }
 
   /** Returns the members of {@code group} that have the start record of the named incarnation. */

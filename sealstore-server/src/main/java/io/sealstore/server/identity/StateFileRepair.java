@@ -3,6 +3,7 @@ package io.sealstore.server.identity;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
@@ -30,17 +31,21 @@ final class StateFileRepair implements Disk {
 
   private final Environment environment;
   private final NodeContext context;
+  private final ClusterView cluster;
   private final Disk disk;
 
   /** The queue of the role's state file. The tasks of other queues pass unchanged. */
   private final Queue stateQueue;
 
-  private StartRecordReports reports = new StartRecordReports();
-  private long requestId;
+  private StartRecordReports serverReports = new StartRecordReports();
+  private StartRecordReports replicaReports = new StartRecordReports();
+  private long serverRequestId;
+  private long replicaRequestId;
 
   StateFileRepair(NodeContext context, Disk disk, Queue stateQueue) {
     this.context = context;
     this.environment = context.environment();
+    this.cluster = new ClusterView(context);
     this.disk = disk;
     this.stateQueue = stateQueue;
     environment.addMessageHandler(LayoutReport.class, (_, report) -> handleReport(report));
@@ -85,40 +90,55 @@ final class StateFileRepair implements Disk {
   }
 
   private void sendQueries(Layout layout) {
-    requestId = environment.createRequestId();
-    reports = new StartRecordReports();
-    Message query =
-        stateQueue == Queue.LAYOUT
-            ? new LayoutQuery(requestId, layout.epoch())
-            : new StartRecordQuery(requestId, layout.epoch());
-    listNodeIds().forEach(nodeId -> environment.getPeer(nodeId).send(query));
+    serverRequestId = environment.createRequestId();
+    replicaRequestId = environment.createRequestId();
+    serverReports = new StartRecordReports();
+    replicaReports = new StartRecordReports();
+    sendToRole(Role.LAYOUT, new LayoutQuery(serverRequestId, layout.epoch()));
+    if (stateQueue != Queue.LAYOUT) {
+      sendToRole(Role.STORAGE, new StartRecordQuery(replicaRequestId, layout.epoch()));
+    }
+  }
+
+  private void sendToRole(Role role, Message query) {
+    cluster.getTopology().getNodeIds(role).forEach(id -> environment.getPeer(id).send(query));
   }
 
   /**
    * The file may be what would show that {@code layout} is stale. So that layout must run, or else
-   * wait for this member while every other node of the role knows no later one.
+   * wait for this member while either the layout nodes or all other nodes of the role know no later
+   * one.
    */
   private boolean isFileDispensable(Layout layout) {
-    List<Group> groups =
-        stateQueue == Queue.LAYOUT ? List.of(layout.layoutServers()) : layout.stripes();
+    boolean isServer = stateQueue == Queue.LAYOUT;
+    List<Group> groups = isServer ? List.of(layout.layoutServers()) : layout.stripes();
+    StartRecordReports reports = isServer ? serverReports : replicaReports;
     String selfId = environment.getSelf().nodeId();
-    boolean isOnlySilentMember =
+    boolean isOnlySilentNode =
+        cluster.getTopology().getNodeIds(isServer ? Role.LAYOUT : Role.STORAGE).stream()
+            .allMatch(id -> id.equals(selfId) || reports.hasReport(id));
+    boolean isAwaitedMember =
         groups.stream().anyMatch(group -> group.hasNode(selfId))
-            && listNodeIds().stream().allMatch(id -> id.equals(selfId) || reports.hasReport(id));
+            && (isOnlySilentNode || isConfirmedByLayoutNodes(layout));
     return groups.stream()
-        .map(isOnlySilentMember ? reports::listConfirmingNodeIds : reports::listNamedNodeIds)
+        .map(isAwaitedMember ? reports::listConfirmingNodeIds : reports::listNamedNodeIds)
         .allMatch(nodeIds -> nodeIds.size() > layout.tolerance());
   }
 
-  private List<String> listNodeIds() {
-    return context
-        .getTopology()
-        .getNodeIds(stateQueue == Queue.LAYOUT ? Role.LAYOUT : Role.STORAGE);
+  /** Rule 3, with each silent layout server counted as one with an empty disk. */
+  private boolean isConfirmedByLayoutNodes(Layout layout) {
+    Group servers = layout.layoutServers();
+    int confirmingCount = serverReports.listConfirmingNodeIds(servers).size();
+    cluster.setUnconfirmedServerCountSource(() -> servers.members().size() - confirmingCount);
+    return confirmingCount >= layout.getQuorumSize()
+        && cluster.listAwaitedSpareIds(serverReports::findReporter).isEmpty();
   }
 
   private void handleReport(LayoutReport report) {
-    if (report.requestId() == requestId) {
-      reports.addReport(report);
+    if (report.requestId() == serverRequestId) {
+      serverReports.addReport(report);
+    } else if (report.requestId() == replicaRequestId) {
+      replicaReports.addReport(report);
     }
   }
 }

@@ -61,7 +61,7 @@ final class QuorumReporter {
                 group.selectNodeIds(monitor::hasRestarted),
                 cluster.getLayout().getQuorumSize()),
         downIds.stream().allMatch(cluster::isDeclaredLost)
-            ? "Wait until the restarted nodes have read their disks. If a disk hangs or stays full, stop its node and run 'sealstore status' again."
+            ? "Wait until the restarted nodes have read their disks. If a disk hangs or stays full, or a node's log names an unreadable file, stop its node and run 'sealstore status' again."
             : describeStart(downIds) + describeLossDeclaration());
   }
 
