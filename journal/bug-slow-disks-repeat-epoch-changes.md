@@ -13,3 +13,10 @@ Letting an outage wait for members that had been left out did not help. Each new
 
 **Test.** `MembershipScenarioTest.commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds`. Its first version had writes of up to 12 s, with which all disks count as hung at times, and it passed only by chance.
 They now take up to 8 s and 9.8 s.
+
+## all-disks-hang-at-times
+
+**Open.** An independent tester (a model) of the tests pointed out that the first version had been left without a test. It fails with 6 of 10 seeds: commits take over 50 s, or the epoch changes more often.
+Every replica then counts as failed at times, which exceeds the tolerance. A longer limit than 10 s would only move the boundary, and delay the replacement of every disk that really hangs.
+
+**Tests.** `commitsBeforeAndAfterFailoverWhileAllDisksHangAtTimes` is the first version with 20 seeds, and is expected to fail. `recoversOnceAllDisksHaveStoppedHanging` checks that the cluster heals afterwards.

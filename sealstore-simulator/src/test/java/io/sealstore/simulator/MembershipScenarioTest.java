@@ -43,6 +43,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failed member is replaced, and a working one is never removed without a replacement. */
 class MembershipScenarioTest {
+  private static final long HANGING_LATENCY_MILLIS = 6000;
+
   private SimulatedCluster cluster;
 
   /** The share of the minimum free space that another program leaves on an exhausted disk. */
@@ -124,6 +126,11 @@ class MembershipScenarioTest {
   @ValueSource(longs = {4000, 4900})
   void commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds(long latencyMillis) {
     var _ = startLoadOnSlowDisks(latencyMillis);
+
+    assertCommitsBeforeAndAfterFailover();
+  }
+
+  private void assertCommitsBeforeAndAfterFailover() {
     commitWithLongTimeout("before");
     assertThat(cluster.getLayout().epoch()).isOne();
 
@@ -133,6 +140,30 @@ class MembershipScenarioTest {
     commitWithLongTimeout("after");
     // After the failover, each of the three replicas is left out at most once.
     assertThat(cluster.getLayout().epoch()).isLessThanOrEqualTo(5);
+  }
+
+  /** A task takes up to 12 s. One seed can pass by chance. */
+  @Test
+  @ExpectedToFail("journal/bug-slow-disks-repeat-epoch-changes.md")
+  void commitsBeforeAndAfterFailoverWhileAllDisksHangAtTimes() {
+    for (int seed = 1; seed <= 20; seed++) {
+      var _ = startLoadOnSlowDisks(seed, HANGING_LATENCY_MILLIS);
+      assertCommitsBeforeAndAfterFailover();
+      cluster.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void recoversOnceAllDisksHaveStoppedHanging(long seed) {
+    var _ = startLoadOnSlowDisks(seed, HANGING_LATENCY_MILLIS);
+    cluster.getSequencer().kill();
+    cluster.runFor(Duration.ofMinutes(2));
+
+    cluster.getNodes().forEach(node -> node.setDiskLatency(cluster.getSpec().diskLatencyNanos()));
+
+    cluster.pollUntil("every group is repaired", cluster::isFullyReplicated);
+    commitWithLongTimeout("after");
   }
 
   @Test
@@ -153,9 +184,13 @@ class MembershipScenarioTest {
   }
 
   private SteadyClient startLoadOnSlowDisks(long latencyMillis) {
+    return startLoadOnSlowDisks(/* seed= */ 1, latencyMillis);
+  }
+
+  private SteadyClient startLoadOnSlowDisks(long seed, long latencyMillis) {
     cluster =
         SimulatedCluster.startCluster(
-            1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
+            seed, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
     var client = new SteadyClient(cluster, Duration.ofMillis(500));
     cluster.runFor(Duration.ofSeconds(1));
     cluster
