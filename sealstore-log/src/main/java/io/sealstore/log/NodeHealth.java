@@ -17,6 +17,9 @@ public final class NodeHealth {
   /** Layout server: whether its disk hangs. */
   public BooleanSupplier isLayoutDiskStalled = () -> false;
 
+  /** Layout server: whether a write has been running since before the previous heartbeat. */
+  public BooleanSupplier isLayoutDiskBusy = () -> false;
+
   /** Storage: whether its disk hangs. */
   public BooleanSupplier isStorageDiskStalled = () -> false;
 
@@ -141,7 +144,7 @@ public final class NodeHealth {
         lacksClusterTime,
         isStorageDiskSlow.getAsBoolean(),
         drainedIncarnation,
-        isStorageDiskBusy.getAsBoolean(),
+        isLayoutDiskBusy.getAsBoolean() || isStorageDiskBusy.getAsBoolean(),
         topologyHash,
         addressHash,
         awaitsAdmission);

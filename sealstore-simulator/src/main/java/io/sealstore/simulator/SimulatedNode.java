@@ -20,8 +20,10 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One configured node: the production roles on a simulated host and disk. */
@@ -40,7 +42,7 @@ public final class SimulatedNode {
   private boolean hasForeignDirectory;
   private boolean hasHadMemoryLimit;
   private @Nullable Class<? extends Throwable> expectedFailureType;
-  private long diskLatencyNanos;
+  private LongSupplier diskDelayNanos;
   private @Nullable NodeContext context;
   private @Nullable SimulatedDisk disk;
 
@@ -54,7 +56,7 @@ public final class SimulatedNode {
     this.host = host;
     this.layoutObserver = layoutObserver;
     this.directory = new SimulatedDirectory(simulation);
-    this.diskLatencyNanos = spec.diskLatencyNanos();
+    this.diskDelayNanos = createRandomDelay(simulation, spec.diskLatencyNanos());
   }
 
   public String getId() {
@@ -132,9 +134,7 @@ public final class SimulatedNode {
     context = started;
     simulation.writeTrace("start " + started.environment().getSelf());
     started.layouts().addListener(layoutObserver);
-    var startedDisk =
-        new SimulatedDisk(
-            process, directory, () -> simulation.getRandom().nextLong(diskLatencyNanos));
+    var startedDisk = new SimulatedDisk(process, directory, () -> diskDelayNanos.getAsLong());
     disk = startedDisk;
     process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
   }
@@ -211,7 +211,16 @@ public final class SimulatedNode {
   }
 
   public void setDiskLatency(long latencyNanos) {
-    diskLatencyNanos = latencyNanos;
+    diskDelayNanos = createRandomDelay(simulation, latencyNanos);
+  }
+
+  /** Unlike {@link #setDiskLatency}, it makes every disk task take exactly this long. */
+  public void setDiskTaskDuration(Duration duration) {
+    diskDelayNanos = () -> duration.toNanos() / 2;
+  }
+
+  private static LongSupplier createRandomDelay(Simulation simulation, long boundNanos) {
+    return () -> simulation.getRandom().nextLong(boundNanos);
   }
 
   /** Kills the process and gives the next one {@code replacement}: an empty or an earlier disk. */

@@ -41,6 +41,7 @@ public final class LayoutServer {
     var cluster = new ClusterView(context);
     var monitoredDisk = new MonitoredDisk(environment, disk);
     context.health().isLayoutDiskStalled = monitoredDisk::isStalled;
+    context.health().isLayoutDiskBusy = monitoredDisk::isBusy;
     var store = new AcceptorStore(context, monitoredDisk);
     var restartQuery = new RestartQuery(context, cluster, store, settings);
     new Acceptor(environment, store, restartQuery);

@@ -32,7 +32,8 @@ import io.sealstore.protocol.Role;
  * @param lacksClusterTime gateway: whether its rounds of clock readings bound no time
  * @param isDiskSlow storage: whether its writes keep taking longer than a replica may lag
  * @param drainedIncarnation the last incarnation of the node that an operator has drained, or 0
- * @param isDiskBusy storage: whether a write has been running since before the previous heartbeat
+ * @param isDiskBusy layout server or storage: whether a write has been running since before the
+ *     previous heartbeat
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
  * @param awaitsAdmission whether its directory holds a log without an id, and is unused until other

@@ -63,6 +63,11 @@ public final class Proposer {
     return server.equals(promisers.get(server.nodeId()));
   }
 
+  /** Returns whether {@code nodeId} has voted in the current Paxos phase. */
+  public boolean hasVoted(String nodeId) {
+    return (sentProposal == null ? promisers : accepters).containsKey(nodeId);
+  }
+
   public boolean hasPromiseQuorum() {
     return hasQuorum(promisers);
   }

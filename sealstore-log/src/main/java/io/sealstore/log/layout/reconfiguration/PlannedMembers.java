@@ -107,6 +107,14 @@ final class PlannedMembers {
         .anyMatch(nodeId -> monitor.isUp(nodeId) && monitor.getHealth(nodeId).isDiskBusy());
   }
 
+  /** Returns whether one of {@code serverIds} has not voted, and is still writing to its disk. */
+  boolean hasBusyVoter(List<String> serverIds) {
+    return serverIds.stream()
+        .filter(nodeId -> !proposer.hasVoted(nodeId) && monitor.isUp(nodeId))
+        .map(monitor::getHealth)
+        .anyMatch(health -> health.isDiskBusy() && health.canWriteState(Role.LAYOUT));
+  }
+
   List<String> getLayoutServerIds() {
     return planned.layoutServers().getNodeIds();
   }

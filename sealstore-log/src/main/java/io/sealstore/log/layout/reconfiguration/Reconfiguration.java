@@ -50,6 +50,9 @@ final class Reconfiguration {
 
   private static final int MAX_GRACE_FACTOR = 10;
 
+  /** A vote waits for at most two writes, neither of which counts as hung. */
+  private static final long MAX_VOTE_WAIT_NANOS = 2 * Timing.SETTLING_TIME_NANOS;
+
   private final Environment environment;
   private final ClusterView cluster;
   private final NodeMonitor monitor;
@@ -162,14 +165,29 @@ final class Reconfiguration {
       }
     } while (phase != previousPhase);
     if (isPlannedChangeAwaitingDisks()) {
-      progressNanos =
-          Math.max(
-              progressNanos,
-              Math.min(environment.getNanoTime(), phaseStartNanos + Timing.SETTLING_TIME_NANOS));
+      postponeTimeout(Timing.SETTLING_TIME_NANOS);
+    }
+    if (isVoteAwaitingDisk()) {
+      postponeTimeout(MAX_VOTE_WAIT_NANOS);
     }
     if (environment.getNanoTime() - sentNanos >= settings.heartbeatIntervalNanos()) {
       sendRequests();
     }
+  }
+
+  private void postponeTimeout(long maxWaitNanos) {
+    progressNanos =
+        Math.max(
+            progressNanos, Math.min(environment.getNanoTime(), phaseStartNanos + maxWaitNanos));
+  }
+
+  /** The next attempt would have another ballot, and need another write of that disk. */
+  private boolean isVoteAwaitingDisk() {
+    return switch (phase) {
+      case PREPARING, ACCEPTING -> plannedMembers.hasBusyVoter(layout.layoutServers().getNodeIds());
+      case PROBING -> plannedMembers.hasBusyVoter(plannedMembers.getLayoutServerIds());
+      case SEALING, COPYING, FINISHED, ABORTED -> false;
+    };
   }
 
   /** After a timeout, the change would continue as an outage, which leaves out slow members. */

@@ -1,0 +1,16 @@
+# slow-layout-disk-blocks-repair
+
+**Found by** an independent tester (a model) of the core. Version 0.2.0 has it too.
+
+**How it showed.** One of three layout servers took 9 s for a write, which is below the 10 s of a hung disk. A spare never replaced a dead replica, and the next failure stopped the cluster.
+
+**Cause.** A planned change needs the promise of every planned layout server. Its timeout ended at 8 s, and each new attempt has a new ballot, which needs a new write.
+Both Paxos phases had the same mistake: if the quorum needed such a disk, no failover ever finished.
+
+**Fix.** A layout server's heartbeat says whether its disk is busy, as a replica's does. An attempt does not time out while a vote that it lacks waits for such a disk, for up to 20 s in each phase, which is two writes.
+
+Replacing a slow layout server was rejected by reading. It writes once a minute, so a verdict on its disk would be minutes old.
+
+**Cost.** A repair waits for the slow disk, though commits do not. If the quorum needs that disk, an epoch change stops commits for one or two of its writes. `status` does not call it slow.
+
+**Test.** `SlowLayoutDiskScenarioTest`.
