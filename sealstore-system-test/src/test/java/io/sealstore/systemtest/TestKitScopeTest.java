@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CyclicBarrier;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -33,6 +34,19 @@ class TestKitScopeTest {
     @RepeatedTest(2)
     void addStore() {
       STORES.add(extension.getStore());
+    }
+  }
+
+  static class OuterFieldCase {
+    @RegisterExtension final SealstoreExtension extension = new SealstoreExtension();
+
+    @Nested
+    @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+    class NestedCase {
+      @RepeatedTest(2)
+      void addStore() {
+        STORES.add(extension.getStore());
+      }
     }
   }
 
@@ -60,6 +74,13 @@ class TestKitScopeTest {
   @Test
   void startsStoreForEachTestOfSharedInstance() {
     runCases(SharedInstanceCase.class);
+
+    assertThat(STORES).hasSize(2);
+  }
+
+  @Test
+  void startsStoreForEachTestOfSharedNestedInstance() {
+    runCases(OuterFieldCase.class);
 
     assertThat(STORES).hasSize(2);
   }

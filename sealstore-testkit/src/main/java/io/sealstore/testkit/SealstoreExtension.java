@@ -57,10 +57,12 @@ public final class SealstoreExtension
     return stores.get(0);
   }
 
-  /** JUnit also calls this for an instance field, if the tests share one instance. */
+  /** JUnit also calls this for an instance field, also an enclosing one, if tests share it. */
   @Override
   public void beforeAll(ExtensionContext context) {
-    if (context.getTestInstance().filter(this::isInFieldOf).isPresent()) {
+    if (context.getTestInstances().stream()
+        .flatMap(instances -> instances.getAllInstances().stream())
+        .anyMatch(this::isInFieldOf)) {
       isInInstanceField = true;
     }
     if (!isInInstanceField) {
