@@ -13,6 +13,9 @@ The same mistake, that a fence was treated as a harmless or as a real conflict, 
 - A conditional commit without an id was sent again after each fence, and never queued. It now does.
 - A fence failed the last attempt of a function with a `CONFLICT` that named no key. That attempt now takes a turn, validates the function's own reads, and commits at the new snapshot.
 
+That made a Python call without writes wait for its own turn, with all writers of the hot key, as a later tester found: its fence lacked the `reservationId`. Its validation now ends the turn first
+(`test_ends_turn_before_fence_of_its_idempotency_key`).
+
 An HTTP writer with an id must take that turn itself, and the manual says so. The gateway cannot retry for it, because a fence must cancel its id for good.
 Beside 4 or 16 pollers, such a writer committed in its first turn in 8 of 8 runs, and without a turn starved for 6 s in 5 of 8.
 

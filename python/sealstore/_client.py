@@ -143,7 +143,7 @@ class Client:
         if idempotency_key is not None:
             key, empty_attempt = idempotency_key, Transaction(self._gateways, self._known_log, deadline)
             reply = self._committer.resolve_earlier_commits(
-                key, deadline, lambda: self._validate_reads(empty_attempt, key, deadline)
+                key, deadline, lambda: self._validate_reads(empty_attempt, key, {}, deadline)
             )
             if reply is not None:
                 return decode_result(reply, cast(T, None))
@@ -206,7 +206,9 @@ class Client:
                 failure = error
         if reply is None:
             try:
-                reply = self._validate_reads(transaction, key, deadline)
+                # The fence of a key would wait for the turn, which has reserved that key too.
+                turn_field = {} if key is None else contender.encode_reservation()
+                reply = self._validate_reads(transaction, key, turn_field, deadline)
             finally:
                 contender.decline_turn()
         if reply is None:
@@ -223,7 +225,9 @@ class Client:
         request = request | self._fetch_deletion_bound(deadline)
         return int(self._gateways.send_deletion("delete-idempotency-keys", request, deadline)["deletedCount"])
 
-    def _validate_reads(self, transaction: Transaction, key: IdempotencyKey | None, deadline: Deadline) -> Json | None:
+    def _validate_reads(
+        self, transaction: Transaction, key: IdempotencyKey | None, turn_field: Json, deadline: Deadline
+    ) -> Json | None:
         """Raises NotAppliedError if a read is outdated. Returns the reply of the commit that used key, if any."""
         if key is None and transaction._snapshot_count <= 1:
             return None
@@ -235,7 +239,7 @@ class Client:
         conditions.append({"key": encode_key(last_key), "version": FAILING_VERSION})
         request = {"conditions": conditions, "deletes": [encode_key(ABSENT_KEY)], **encode_idempotency_key(key)}
         try:
-            return self._gateways.send_request("commit", request, deadline)
+            return self._gateways.send_request("commit", request | turn_field, deadline)
         except NotAppliedError as error:
             if error.key != last_key or list(error.failed_versions) != [last_version]:
                 raise

@@ -106,6 +106,20 @@ class ContentionTest(unittest.TestCase):
         self.assertEqual(bool(released_ids), bool(read_only_ids))
         self.assertLessEqual(released_ids, read_only_ids)
 
+    def test_ends_turn_before_fence_of_its_idempotency_key(self):
+        def read_key(tx):
+            tx.get(self.hot_key)
+            if not any(call.args[0] == "reserve" for call in send_once.call_args_list):
+                self.client.run_transaction(self.increment_value)
+
+        gateways = self.client._gateways
+        with mock.patch.object(gateways, "send_once", wraps=gateways.send_once) as send_once:
+            with mock.patch("sealstore._contention.STARVATION_LOSS_COUNT", 1):
+                self.client.run_transaction(read_key, idempotency_key=IdempotencyKey(self.partition))
+
+        bodies_by_operation = dict(call.args[:2] for call in send_once.call_args_list)
+        self.assertEqual(bodies_by_operation["commit"].get("reservationId"), bodies_by_operation["reserve"]["reservationId"])
+
     def test_reserves_turn_in_queue_that_outlasts_one_request(self):
         gateways = self.client._gateways
         send_once = gateways.send_once
