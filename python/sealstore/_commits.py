@@ -17,6 +17,7 @@ class UnknownCommit:
     """A commit with an idempotency key. report_time is when a caller was last told that its outcome is unknown."""
 
     key: IdempotencyKey
+    log_id: str
     stored_result_field: Json
     start_time: float
     report_time: float
@@ -55,7 +56,7 @@ class Committer:
                 deadline.wait_for_retry(error)
             except BaseException:
                 if key is not None:
-                    commit = UnknownCommit(key, select_stored_result(request), start_time, time.monotonic())
+                    commit = UnknownCommit(key, id_reply["logId"], select_stored_result(request), start_time, time.monotonic())
                     self._unknown_commits_by_id[transaction_id] = commit
                 raise
 
@@ -120,7 +121,12 @@ class Committer:
         if not open_ids:
             return None
         try:
+            log_id, is_restored = self._known_log.fetch_state(deadline)
             reply = find_duplicate()
+            if reply is None:
+                self._known_log.check_id(log_id, self._known_log.fetch_id(deadline))
+                if not is_restored and any(commits[open_id].log_id != log_id for open_id in open_ids):
+                    raise NotAppliedError("conflict", "the cluster was created anew, and a restore may still bring the key")
             # A key that is absent within its lifetime was never written, or was deleted on purpose.
             if reply is not None or not any(
                 commit.has_lifetime_passed(commit.start_time, time.monotonic())

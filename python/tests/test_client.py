@@ -467,6 +467,22 @@ class ClientTest(unittest.TestCase):
                     client.run_transaction(lambda tx: (read_twice(tx), has_writes and tx.put(self.seat, "sold")))
                     self.assertEqual(len(runs_with_reads), expected_run_count)
 
+    def test_trusts_absent_key_of_other_log_only_after_restore(self):
+        def forward_to_new_log(path, body, forward=forward_request):
+            status, reply = forward(path, body)
+            if path == "/v1/position":
+                reply = json.dumps({"logId": "1", "position": str(position)}).encode()
+            return FORGOTTEN_REPLY if path == "/v1/outcome" else (status, reply)
+
+        key = IdempotencyKey(self.partition)
+        client = self.connect_with_faults([lambda _: None, lambda _: FORGOTTEN_REPLY])
+        self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)
+        with mock.patch(f"{__name__}.forward_request", forward_to_new_log):
+            position = 2**40
+            self.assertRaises(OutcomeUnknownError, client.run_transaction, lambda tx: "refused", idempotency_key=key)
+            position = 2**54
+            self.assertEqual(client.run_transaction(lambda tx: "refused", idempotency_key=key).value, "refused")
+
     def test_sends_deletions_that_another_log_refuses(self):
         client = self.connect_with_faults([])
         client.delete_range("python-test", self.partition)

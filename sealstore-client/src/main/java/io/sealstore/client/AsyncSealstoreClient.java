@@ -161,6 +161,12 @@ public interface AsyncSealstoreClient {
   CompletableFuture<Position> fetchLatestPosition(TransactionOptions options);
 
   /**
+   * Returns the latest position, for the {@code through} of a deletion. It fails with {@code
+   * INVALID_REQUEST} during a restore, whose remaining records would lie above it.
+   */
+  CompletableFuture<Position> fetchDeletionBound(TransactionOptions options);
+
+  /**
    * Returns the {@linkplain ChangePage#logId log} of the last reply. Call it on the client's
    * thread.
    */

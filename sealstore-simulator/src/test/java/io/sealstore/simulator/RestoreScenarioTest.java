@@ -12,7 +12,9 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.client.internal.transaction.PrintableIds;
 import io.sealstore.protocol.Role;
@@ -20,6 +22,7 @@ import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -28,12 +31,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of a restore (rule 12), between which other clients run and nodes fail. */
@@ -45,6 +51,13 @@ class RestoreScenarioTest {
   private static final Key LATER_SEAT = Key.of("seat", "2");
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(RECOVERY_TIMEOUT);
+
+  /** The calls that take an idempotency key. */
+  enum CallKind {
+    FUNCTION,
+    CONDITIONAL,
+    FIXED_ID
+  }
 
   private final SimulatedCluster cluster =
       SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 2, 2, 0));
@@ -74,6 +87,43 @@ class RestoreScenarioTest {
     finishRestore();
     cluster.waitForResult(commitWrites(client, writes -> writes.delete(SEAT)));
     new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void answersRepeatOnlyAfterRestore(CallKind kind) {
+    cluster.waitForResult(setFence(beginRestore()));
+    assertFailure(startRepeat(kind, Duration.ofSeconds(1)), Reason.TIMEOUT);
+
+    var repeat = startRepeat(kind, RECOVERY_TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
+    byte[] record = new IdempotencyRecord(OptionalLong.empty(), null).encodeValue();
+    cluster.waitForResult(
+        commitWrites(
+            restorer,
+            writes -> {
+              writes.put(IdempotencyRecord.createKey("payment"), record);
+              writes.addToCounter(COUNTER_NAME, 0, Long.MIN_VALUE);
+            }));
+    finishRestore();
+
+    assertThat(cluster.waitForResult(repeat).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void cancelsIdThatIsRefusedDuringRestore() {
+    cluster.waitForResult(setFence(beginRestore()));
+    String transactionId = cluster.waitForResult(client.createTransactionId(OPTIONS));
+    List<Precondition> preconditions = List.of(Precondition.ofAbsence(SEAT));
+    Supplier<CompletableFuture<?>> copy =
+        () ->
+            client.commitConditionally(
+                OPTIONS, transactionId, preconditions, writes -> writes.put(SEAT, new byte[1]));
+
+    assertFailure(copy.get(), Reason.INVALID_REQUEST);
+    finishRestore();
+
+    assertFailure(copy.get(), Reason.CANCELLED);
   }
 
   @Test
@@ -124,6 +174,22 @@ class RestoreScenarioTest {
             cluster.getLayout().logId());
     assertThatThrownBy(() -> cluster.waitForResult(client.resolveOutcome(OPTIONS, oldId)))
         .hasCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  private CompletableFuture<? extends TransactionResult<?>> startRepeat(
+      CallKind kind, Duration timeout) {
+    TransactionOptions options = OPTIONS.withTimeout(timeout).withIdempotencyKey("payment");
+    Consumer<WriteOperations> writer = writes -> writes.put(SEAT, new byte[1]);
+    return switch (kind) {
+      case FUNCTION -> client.runTransaction(options, tx -> tx.get(SEAT));
+      case CONDITIONAL -> client.commitConditionally(options, List.of(), writer);
+      case FIXED_ID ->
+          client.commitConditionally(
+              options,
+              cluster.waitForResult(client.createTransactionId(OPTIONS)),
+              List.of(),
+              writer);
+    };
   }
 
   private AsyncTransaction beginRestore() {

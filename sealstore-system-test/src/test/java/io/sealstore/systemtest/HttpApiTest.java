@@ -238,6 +238,22 @@ class HttpApiTest {
     assertThat(gateway.postJson("/v1/delete-range", request).parseJson(200)).isEqualTo(first);
   }
 
+  /** A restore brings the key into another log, or may still do so. */
+  @Test
+  void answersDeletionOfOtherLogOnlyFromItsIdempotencyKey() throws Exception {
+    commitPut(createKey("a"), "waiting");
+    var request = Map.of("table", table, "partitionKey", "p", "idempotencyKey", table);
+    Map<String, Object> formerRequest = new HashMap<>(request);
+    formerRequest.put("logId", "1");
+
+    JsonNode failure = gateway.postJson("/v1/delete-range", formerRequest).parseJson(504);
+    JsonNode first = gateway.postJson("/v1/delete-range", request).parseJson(200);
+
+    assertThat(failure.get("forgotten").asBoolean()).isTrue();
+    assertThat(first.get("deletedCount").asInt()).isOne();
+    assertThat(gateway.postJson("/v1/delete-range", formerRequest).parseJson(200)).isEqualTo(first);
+  }
+
   /** The commit uses another client, so no thread of the gateway has seen its position. */
   @ParameterizedTest
   @CsvSource({"scan", "scan-counters", "delete-range"})

@@ -8,6 +8,7 @@ import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ReadMode;
@@ -29,6 +30,8 @@ import io.sealstore.http.api.Bodies.Put;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.api.Bodies.TransactionIdRequest;
 import io.sealstore.http.api.Bodies.TransactionIdResponse;
+import io.sealstore.http.server.HttpFailure;
+import io.sealstore.protocol.log.LogIds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -115,6 +119,8 @@ final class CommitHandler {
                 query.getLimit(),
                 request.partitionKey().length,
                 () -> selectClient(request.logId()).runTransaction(options, function))
+            .exceptionallyCompose(
+                failure -> CompletableFuture.failedStage(convertFailure(request, failure)))
             .thenApply(result -> {
               RangeDeletion deletion =
                   result.isDuplicate()
@@ -201,6 +207,19 @@ final class CommitHandler {
   /** The positions of a cluster that was created anew lie below a former log's bound again. */
   private AsyncSealstoreClient selectClient(@Nullable Long logId) {
     return logId == null ? client.get() : client.get().createClientForLog(logId);
+  }
+
+  /** The first copy may have committed in the former log, and a restore may still bring it. */
+  private Throwable convertFailure(ScanRequest request, Throwable failure) {
+    Long logId = request.logId();
+    return request.idempotencyKey() != null
+            && logId != null
+            && LogIds.areConflicting(logId, client.get().getLogId())
+            && failure.getCause() instanceof NotAppliedException refusal
+            && refusal.getReason() == NotAppliedException.Reason.INVALID_REQUEST
+        ? HttpFailure.ofForgottenOutcome(
+            "logId=" + logId + " is not that of the cluster, which lacks this idempotencyKey")
+        : failure;
   }
 
   private static Position createBound(@Nullable Long throughPosition) {

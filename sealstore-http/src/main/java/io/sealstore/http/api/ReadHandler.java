@@ -91,7 +91,7 @@ final class ReadHandler {
   CompletionStage<PositionResponse> fetchPosition(PositionRequest request) {
     AsyncSealstoreClient current = client.get();
     return current
-        .fetchLatestPosition(Options.toTransactionOptions(request.options()))
+        .fetchDeletionBound(Options.toTransactionOptions(request.options()))
         .thenApply(position -> new PositionResponse(position.value(), current.getLogId()));
   }
 

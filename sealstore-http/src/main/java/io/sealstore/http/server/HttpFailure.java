@@ -53,7 +53,7 @@ public final class HttpFailure extends RuntimeException {
   private final transient ErrorBody body;
 
   public HttpFailure(ErrorCode code, String message) {
-    this(code, message, null, List.of(), null);
+    this(code, message, null, List.of(), null, /* isForgotten= */ false);
   }
 
   private HttpFailure(
@@ -61,7 +61,8 @@ public final class HttpFailure extends RuntimeException {
       String message,
       @Nullable Key key,
       List<FailedPrecondition> failures,
-      @Nullable OutcomeUnknownException unknown) {
+      @Nullable String transactionId,
+      boolean isForgotten) {
     super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.body =
         new ErrorBody(
@@ -70,8 +71,14 @@ public final class HttpFailure extends RuntimeException {
             truncateMessage(message),
             key,
             failures.isEmpty() ? null : failures.stream().map(FailedCondition::of).toList(),
-            unknown == null ? null : unknown.getTransactionId(),
-            (unknown != null && unknown.isForgotten()) ? true : null);
+            transactionId,
+            isForgotten ? true : null);
+  }
+
+  /** Returns the failure of a request of which a copy may have taken effect, and none still can. */
+  public static HttpFailure ofForgottenOutcome(String message) {
+    return new HttpFailure(
+        ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), null, /* isForgotten= */ true);
   }
 
   /**
@@ -90,9 +97,16 @@ public final class HttpFailure extends RuntimeException {
               message,
               failure.getKey().orElse(null),
               failure.getFailedPreconditions(),
-              null);
+              null,
+              /* isForgotten= */ false);
       case OutcomeUnknownException failure ->
-          new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), failure);
+          new HttpFailure(
+              ErrorCode.OUTCOME_UNKNOWN,
+              message,
+              null,
+              List.of(),
+              failure.getTransactionId(),
+              failure.isForgotten());
       case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
       case IOException _ when !canWrite -> new HttpFailure(ErrorCode.UNAVAILABLE, message);

@@ -30,6 +30,9 @@ public record Layout(
   /** The first offset of the log. */
   public static final long FIRST_OFFSET = 1;
 
+  /** Only a restored log has positions above this. */
+  public static final long MIN_RESTORED_POSITION = 1L << 53;
+
   /** Epoch 0: the state of a node that knows no layout. It names nobody. */
   public static final Layout NONE =
       new Layout(

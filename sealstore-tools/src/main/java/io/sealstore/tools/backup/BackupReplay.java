@@ -3,6 +3,7 @@ package io.sealstore.tools.backup;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
@@ -128,8 +129,7 @@ public final class BackupReplay {
       throws IOException, InterruptedException {
     long fenceValue = replayer.getCounterValue(RestoreFence.COUNTER_KEY);
     boolean beginsAfterGap =
-        -fenceValue >= StartOffsets.MIN_RESTORED_POSITION
-            && -fenceValue <= manifest.getFirstPosition();
+        -fenceValue >= Layout.MIN_RESTORED_POSITION && -fenceValue <= manifest.getFirstPosition();
     if (beginsAfterGap
         || position == manifest.getLastPosition()
         || fenceValue > RestoreTakeover.MAX_EXCLUSIVE_FENCE) {

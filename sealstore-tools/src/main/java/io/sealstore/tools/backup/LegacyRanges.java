@@ -1,6 +1,7 @@
 package io.sealstore.tools.backup;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transaction.format.BatchEntry;
@@ -18,7 +19,7 @@ final class LegacyRanges {
     LogSummary stored = manifest.summary();
     if (stored.restoreBaseBound() != 0
         || stored.firstOffset() != new CheckpointSet(manifest.checkpoints()).getManifestOffset()
-        || manifest.getFirstPosition() < StartOffsets.MIN_RESTORED_POSITION) {
+        || manifest.getFirstPosition() < Layout.MIN_RESTORED_POSITION) {
       return manifest;
     }
     try {

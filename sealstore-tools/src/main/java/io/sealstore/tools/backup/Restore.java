@@ -3,11 +3,7 @@ package io.sealstore.tools.backup;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
-import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.client.Transaction;
-import io.sealstore.client.TransactionOptions;
-import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.BulkRecord;
@@ -19,13 +15,11 @@ import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.RecordVisitor;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the state of a backup into an empty cluster with ordinary transactions, at positions above
@@ -37,10 +31,6 @@ public final class Restore {
 
   /** These waits are behind the fence, so their timeout costs the whole restore. */
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(10);
-
-  /** The transaction that sets the fence stays open during the first pass of the replay. */
-  private static final TransactionOptions FENCE_OPTIONS =
-      TransactionOptions.DEFAULT.withTimeout(Duration.ofDays(1));
 
   /** The cluster holds {@code recordCount} records and counters as of {@code clusterPosition}. */
   public record Result(long restoredPosition, long clusterPosition, long recordCount) {}
@@ -68,11 +58,12 @@ public final class Restore {
         var admin = new ClusterAdmin(config);
         var writer = new BulkWriter(config, this::recordCommit)) {
       admin.bindToLog();
-      Transaction fence = beginInEmptyCluster(client, admin);
+      RestoreStart start =
+          RestoreStart.beginInEmptyCluster(client, admin, config.cluster().clusterId());
       var replay =
           new BackupReplay(
               point.generation().directory(), point.generation().manifest(), settings, progress);
-      if (fence == null) {
+      if (start == null) {
         // A damaged backup must not end a restore that still runs.
         var _ = replay.replayThrough(position, (_, _) -> {});
         writer.requireFence(new RestoreTakeover(config, client, progress).takeOverFence(settings));
@@ -87,8 +78,8 @@ public final class Restore {
                   Math.max(
                       chooseStartOffset(admin, point),
                       client.fetchLatestPosition().getOffset() + 1);
-              if (fence != null) {
-                writer.requireFence(setFence(fence));
+              if (start != null) {
+                writer.requireFence(start.setFence());
               }
               advanceOffsets(admin, writer, startOffset);
               lastWritePosition.set(writer.changeFence(-basePosition).value());
@@ -107,32 +98,6 @@ public final class Restore {
       long clusterPosition = Position.getSnapshotAt(Position.getOffset(lastWritePosition.get()));
       return new Result(position, clusterPosition, recordCount);
     }
-  }
-
-  /**
-   * Returns a transaction that can set the fence only while the cluster remains unwritten, or null
-   * if another restore is running or was interrupted.
-   */
-  private @Nullable Transaction beginInEmptyCluster(SealstoreClient client, ClusterAdmin admin)
-      throws IOException, InterruptedException {
-    // Unlike the transaction, this reports an unreachable cluster after the usual timeout.
-    Position start = client.fetchLatestPosition();
-    Transaction transaction = client.beginTransaction(FENCE_OPTIONS.withMinimumPosition(start));
-    try {
-      var _ = transaction.getCounter(RestoreFence.COUNTER_NAME);
-    } catch (NotAppliedException e) {
-      if (e.getReason() != NotAppliedException.Reason.INVALID_REQUEST) {
-        throw e;
-      }
-      return null;
-    }
-    if (fetchRecordDigest(admin, client.fetchLatestPosition().value()) != 0) {
-      throw new IOException(
-          "clusterId="
-              + config.cluster().clusterId()
-              + " is not empty; restore into a new cluster");
-    }
-    return transaction;
   }
 
   private static long chooseStartOffset(ClusterAdmin admin, RestorePoint point) throws IOException {
@@ -154,24 +119,6 @@ public final class Restore {
     // Trims the gap, which takes no time while the cluster is empty.
     var _ = admin.runCheckpoint(ADMIN_TIMEOUT);
     basePosition = Position.getSnapshotAt(startOffset - 1);
-  }
-
-  /** Returns the fence's first value, which replay limits to minus the record's position. */
-  private long setFence(Transaction fence) throws IOException {
-    long value = -new SecureRandom().nextLong(2, Position.pack(Layout.FIRST_OFFSET, 0));
-    fence.addToCounter(RestoreFence.COUNTER_NAME, value, value, value);
-    try {
-      var _ = fence.commit();
-      return value;
-    } catch (NotAppliedException e) {
-      if (e.getReason() != NotAppliedException.Reason.CONFLICT) {
-        throw e;
-      }
-      throw new IOException(
-          "a client has written to clusterId=%s since the restore started, and nothing was restored"
-              .formatted(config.cluster().clusterId()),
-          e);
-    }
   }
 
   private void writeRecords(RecordCursor cursor, BulkWriter writer) {

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * and lies above every offset of every log that started earlier.
  */
 final class StartOffsets {
-  /** Only a restored log has positions above this. */
-  static final long MIN_RESTORED_POSITION = 1L << 53;
-
   private static final Instant ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
 
   /** Six times the peak rate of entries, which lasts until the year 2060. */

@@ -25,7 +25,10 @@ final class RefusalPolicy {
           case DISK_FULL -> Reason.DISK_FULL;
           case MEMORY_FULL -> Reason.MEMORY_FULL;
           case PERMISSION_DENIED -> Reason.PERMISSION_DENIED;
-          case INVALID_REQUEST -> Reason.INVALID_REQUEST;
+          case INVALID_REQUEST ->
+              request.waitsForRestore() && refusal.detail().equals(Refusal.RESTORE_DETAIL)
+                  ? null
+                  : Reason.INVALID_REQUEST;
         };
     if (reason == null) {
       return false;

@@ -81,6 +81,11 @@ public abstract class Request {
     return false;
   }
 
+  /** Returns whether a restore delays this request like an outage, instead of failing it. */
+  protected boolean waitsForRestore() {
+    return false;
+  }
+
   /** Returns whether a refusal of one copy proves that the request had no effect. */
   protected boolean isRefusalFinal() {
     return true;

@@ -46,6 +46,11 @@ final class Commit extends Request {
     void handleOutcome(CommitReply reply);
 
     void handleFailure(RuntimeException failure);
+
+    /** Returns whether the commit is sent again, instead of failing, while a restore runs. */
+    default boolean waitsForRestore() {
+      return false;
+    }
   }
 
   /**
@@ -191,6 +196,11 @@ final class Commit extends Request {
   }
 
   @Override
+  protected boolean waitsForRestore() {
+    return listener.waitsForRestore();
+  }
+
+  @Override
   protected boolean isRefusalFinal() {
     return record == null || !hasUnansweredCopy();
   }
@@ -220,8 +230,12 @@ final class Commit extends Request {
       session.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.RESTORING) {
       releaseSlot(record.id());
-      listener.handleFailure(
-          new NotAppliedException(Reason.INVALID_REQUEST, null, Refusal.RESTORE_DETAIL));
+      if (waitsForRestore()) {
+        listener.handleOutcome(reply);
+      } else {
+        listener.handleFailure(
+            new NotAppliedException(Reason.INVALID_REQUEST, null, Refusal.RESTORE_DETAIL));
+      }
     } else if (outcome.verdict() == Verdict.UNKNOWN) {
       // Even if this client sent one copy, the gateway may have appended two.
       reportUnknownOutcome(

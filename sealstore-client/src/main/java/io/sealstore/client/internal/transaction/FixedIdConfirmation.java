@@ -35,6 +35,7 @@ record FixedIdConfirmation(
           Reason.CONFLICT,
           Reason.CANCELLED,
           Reason.SNAPSHOT_TOO_OLD,
+          Reason.INVALID_REQUEST,
           Reason.IDEMPOTENCY_KEY_REUSED);
 
   /** Not a conflict, after which the caller would send the request under a new id. */

@@ -37,7 +37,8 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
           Reason.OUT_OF_BOUNDS,
           Reason.CONFLICT,
           Reason.CANCELLED,
-          Reason.SNAPSHOT_TOO_OLD);
+          Reason.SNAPSHOT_TOO_OLD,
+          Reason.INVALID_REQUEST);
 
   private final Session session;
   private final TransactionOptions options;
@@ -136,6 +137,12 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
               ? refusal.withRetries(retries)
               : failure);
     }
+  }
+
+  /** The restore may bring the commit of the key, so no answer is final before its end. */
+  @Override
+  public boolean waitsForRestore() {
+    return true;
   }
 
   private void handleMismatch(Mismatch mismatch, long snapshot) {

@@ -27,6 +27,12 @@ final class RecordLookup extends SingleRequest<Optional<VersionedRecord>> {
     return new ReadRequest(requestId, priority, selector, List.of(key));
   }
 
+  /** The record is that of an idempotency key, which the restore may bring. */
+  @Override
+  protected boolean waitsForRestore() {
+    return true;
+  }
+
   @Override
   protected void handleReply(ClientMessage message) {
     var reply = (ReadReply) message;

@@ -5,6 +5,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -156,7 +157,9 @@ final class Repeat<T extends @Nullable Object> {
 
   private void handleAbsentKey() {
     long nowNanos = session.environment.getNanoTime();
-    if (commits.stream().noneMatch(commit -> commit.mayHaveExpired(nowNanos))) {
+    if (mayAwaitRestore()) {
+      reportUnknownKey("the cluster was created anew, and a restore may still bring its key");
+    } else if (commits.stream().noneMatch(commit -> commit.mayHaveExpired(nowNanos))) {
       commits.forEach(session.unresolvedCommits::removeCommit);
       start.run();
     } else if (knownDuplicate != null) {
@@ -165,6 +168,14 @@ final class Repeat<T extends @Nullable Object> {
     } else {
       reportUnknownKey("its idempotency key may have expired");
     }
+  }
+
+  /** The read of the key has advanced the known position, and fails within a restore. */
+  private boolean mayAwaitRestore() {
+    long logId = session.environment.getLogId();
+    return session.getKnownPosition() < Layout.MIN_RESTORED_POSITION
+        && commits.stream()
+            .anyMatch(commit -> PrintableIds.parseId(commit.transactionId).logId() != logId);
   }
 
   private void reportUnknownKey(String detail) {

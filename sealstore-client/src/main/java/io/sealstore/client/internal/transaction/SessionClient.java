@@ -150,6 +150,14 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   }
 
   @Override
+  public CompletableFuture<Position> fetchDeletionBound(TransactionOptions options) {
+    var request = new DeletionBoundRequest(this, options);
+    return options.minimumPosition().value() == 0
+        ? request.startRequest()
+        : fetchLatestPosition(options).thenCompose(position -> request.startRequest());
+  }
+
+  @Override
   public long getLogId() {
     return environment.getLogId();
   }

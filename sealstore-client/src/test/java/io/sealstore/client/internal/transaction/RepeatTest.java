@@ -11,6 +11,7 @@ import static io.sealstore.protocol.transaction.VersionedValue.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
@@ -26,6 +27,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
@@ -124,8 +126,30 @@ class RepeatTest {
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
     cluster.answerRead(SNAPSHOT, ABSENT);
     cluster.refuseRequest(ReserveRequest.class, Refusal.Reason.INVALID_REQUEST);
+    cluster.receiveRequest(UnreserveRequest.class);
+    cluster.acceptFence();
 
     assertThat(getFailure(result, NotAppliedException.class).getKey()).isEmpty();
+  }
+
+  @Test
+  void trustsAbsentKeyOfOtherLogOnlyAfterRestore() {
+    cluster.environment.setLogId(1);
+    loseCommit(SHORT_OPTIONS);
+    cluster.environment.setLogId(2);
+
+    var earlyRepeat = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT);
+    cluster.answerRead(SNAPSHOT, ABSENT);
+    assertThat(getFailure(earlyRepeat, OutcomeUnknownException.class).isForgotten()).isTrue();
+
+    long restoredSnapshot = Position.getSnapshotAt(1L << 42);
+    var lateRepeat = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.answerRead(restoredSnapshot);
+    cluster.answerRead(restoredSnapshot, ABSENT);
+    cluster.answerRead(restoredSnapshot, ABSENT, ABSENT);
+    cluster.acceptCommit();
+    assertThat(getValue(lateRepeat).kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
   }
 
   @Test
@@ -137,6 +161,8 @@ class RepeatTest {
         new CommitReply(
             requestId, Outcome.ofReservedKey(RECORD_KEY.getHash()), /* isFromLog= */ false));
     cluster.refuseRequest(ReserveRequest.class, Refusal.Reason.INVALID_REQUEST);
+    cluster.receiveRequest(UnreserveRequest.class);
+    cluster.acceptFence();
 
     assertThat(getFailure(result, NotAppliedException.class).getKey()).isEmpty();
   }
@@ -179,6 +205,7 @@ class RepeatTest {
     var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
     cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
+    cluster.acceptFence();
 
     assertThat(getFailure(result, NotAppliedException.class))
         .hasMessageContaining("INVALID_REQUEST");
