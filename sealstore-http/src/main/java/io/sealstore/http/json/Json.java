@@ -4,7 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.sealstore.Limits;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import tools.jackson.core.JacksonException;
@@ -42,7 +46,14 @@ public final class Json {
   public static <T> T parseBody(ByteBuffer body, Class<T> type) {
     T result;
     try {
-      result = MAPPER.readValue(body.array(), 0, body.limit(), type);
+      Reader reader =
+          Utf16Reader.openIfUtf16(new ByteArrayInputStream(body.array(), 0, body.limit()));
+      result =
+          reader == null
+              ? MAPPER.readValue(body.array(), 0, body.limit(), type)
+              : MAPPER.readValue(reader, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(formatPath(e) + ": " + describeError(e), e);
     }

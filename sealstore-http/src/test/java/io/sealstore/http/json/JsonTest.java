@@ -32,6 +32,15 @@ class JsonTest {
   }
 
   @Test
+  void refusesUnpairedSurrogateInUtf16() {
+    String text = "{\"bytes\":\"name\ud83d0\"}";
+    ByteBuffer body = ByteBuffer.allocate(2 * text.length());
+    body.asCharBuffer().put(text);
+
+    assertThatThrownBy(() -> Json.parseBody(body, Body.class)).hasMessageContaining("surrogate");
+  }
+
+  @Test
   void preservesEachByteAtEachIndex() {
     for (int value = Byte.MIN_VALUE; value <= Byte.MAX_VALUE; value++) {
       for (int index = 0; index < 11; index++) {

@@ -5,8 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.http.json.Utf16Reader;
 import io.sealstore.protocol.transaction.Mutation;
+import java.io.BufferedInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -31,7 +36,15 @@ final class JsonLinesReader implements AutoCloseable {
   JsonLinesReader(InputStream input) {
     var constraints = StreamReadConstraints.builder().maxStringLength(MAX_STRING_LENGTH).build();
     var factory = JsonFactory.builder().streamReadConstraints(constraints).build();
-    this.parser = new JsonMapper(factory).createParser(input);
+    var mapper = new JsonMapper(factory);
+    var bufferedInput = new BufferedInputStream(input);
+    try {
+      Reader reader = Utf16Reader.openIfUtf16(bufferedInput);
+      this.parser =
+          reader == null ? mapper.createParser(bufferedInput) : mapper.createParser(reader);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

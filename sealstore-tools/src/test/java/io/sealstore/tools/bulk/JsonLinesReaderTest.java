@@ -1,15 +1,20 @@
 package io.sealstore.tools.bulk;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesReaderTest {
   private static final String VALID_LINE = "{'table':'t','partitionKey':'p','value':'é'}";
@@ -54,6 +59,37 @@ class JsonLinesReaderTest {
       assertThatThrownBy(reader::readRecord)
           .hasMessageStartingWith("line=3: ")
           .hasMessageContaining(expectedCause);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void refusesUnpairedSurrogateInUtf16(boolean isBigEndian, boolean hasByteOrderMark) {
+    String lines = VALID_LINE + "\n{'table':'t','partitionKey':'name\ud83d0','value':''}";
+    String text = (hasByteOrderMark ? "\uFEFF" : "") + lines.replace('\'', '"');
+    ByteBuffer bytes = ByteBuffer.allocate(2 * text.length());
+    bytes.order(isBigEndian ? BIG_ENDIAN : LITTLE_ENDIAN).asCharBuffer().put(text);
+
+    try (var reader = new JsonLinesReader(new ByteArrayInputStream(bytes.array()))) {
+      assertThat(Objects.requireNonNull(reader.readRecord()).value())
+          .isEqualTo("é".getBytes(UTF_8));
+      assertThatThrownBy(reader::readRecord)
+          .hasMessageStartingWith("line=2: ")
+          .hasMessageContaining("surrogate");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16", "UTF-32BE", "UTF-32LE", "X-UTF-32LE-BOM"})
+  void readsSurrogatePairsInOtherEncodings(Charset charset) {
+    String value = "\ud83d\ude00".repeat(10_000);
+    String line = "{'table':'t','partitionKey':'p','value':'" + value + "'}";
+    byte[] bytes = line.replace('\'', '"').getBytes(charset);
+
+    try (var reader = new JsonLinesReader(new ByteArrayInputStream(bytes))) {
+      assertThat(Objects.requireNonNull(reader.readRecord()).value())
+          .isEqualTo(value.getBytes(UTF_8));
+      assertThat(reader.readRecord()).isNull();
     }
   }
 
