@@ -113,7 +113,12 @@ class RestoreFenceTest {
         .runTransaction(
             TransactionOptions.DEFAULT.withIdempotencyKey(UUID.randomUUID().toString()),
             _ -> CompletableFuture.completedFuture(false))
-        .handleAsync((_, _) -> isStopped.get() ? null : repeatRefusedCall(client, isStopped));
+        .handleAsync((_, _) -> {
+          if (!isStopped.get()) {
+            var _ = repeatRefusedCall(client, isStopped);
+          }
+          return true;
+        });
   }
 
   private void assertRestoreFailsAfter(String command, Object... arguments) throws Exception {
