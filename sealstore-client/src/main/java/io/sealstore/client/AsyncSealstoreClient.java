@@ -166,10 +166,7 @@ public interface AsyncSealstoreClient {
    */
   CompletableFuture<Position> fetchDeletionBound(TransactionOptions options);
 
-  /**
-   * Returns the {@linkplain ChangePage#logId log} of the last reply. Call it on the client's
-   * thread.
-   */
+  /** Returns the {@linkplain ChangePage#logId log} of the last reply to the client's thread. */
   long getLogId();
 
   /**

@@ -32,7 +32,9 @@ public final class ChangeFeed {
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
 
   private Position position;
-  private long logId = LogIds.NONE;
+
+  /** The log of {@link #position}. At first that is the client's, but 0 starts any log. */
+  private long logId;
 
   /** An estimate of the number of log entries that fit in a page. */
   private long rangeOffsetCount = 1;
@@ -42,6 +44,7 @@ public final class ChangeFeed {
     this.client = client;
     this.options = options;
     this.position = after;
+    this.logId = after.value() == 0 ? LogIds.NONE : client.getLogId();
     this.tables = Set.copyOf(tables);
   }
 

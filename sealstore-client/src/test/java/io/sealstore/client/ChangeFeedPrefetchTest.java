@@ -21,7 +21,10 @@ class ChangeFeedPrefetchTest {
           Proxy.newProxyInstance(
               getClass().getClassLoader(),
               new Class<?>[] {AsyncSealstoreClient.class},
-              (proxy, method, arguments) -> readChanges((Position) arguments[1]));
+              (proxy, method, arguments) ->
+                  method.getName().equals("getLogId")
+                      ? (Object) this.logId
+                      : readChanges((Position) arguments[1]));
   private final ChangeFeed feed =
       new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), Set.of());
   private long logId = 1;
@@ -68,6 +71,18 @@ class ChangeFeedPrefetchTest {
                   assertThat(e.getReason()).isEqualTo(NotAppliedException.Reason.POSITION_TRIMMED));
     }
     assertThat(feed.getPosition()).isEqualTo(position);
+  }
+
+  @Test
+  void startsOnlyAtPositionZeroInClusterThatWasCreatedAnewSinceOpening() {
+    var start = new Position(Position.getSnapshotAt(1));
+    var unreadFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, start, Set.of());
+    var wholeFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), Set.of());
+    logId++;
+    lastOffset = 10;
+
+    assertThatThrownBy(unreadFeed::readPage).hasMessageContaining("POSITION_TRIMMED");
+    assertThat(wholeFeed.readPage().logId()).isEqualTo(logId);
   }
 
   private CompletableFuture<ChangePage> readChanges(Position after) {

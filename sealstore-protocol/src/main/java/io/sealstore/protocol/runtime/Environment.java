@@ -44,7 +44,10 @@ public final class Environment {
   private final List<Runnable> shutdownHandlers = new ArrayList<>();
   private Runnable[] orderedFlushHandlers = {};
   private long lastRequestId;
-  private long logId = LogIds.NONE;
+
+  /** The thread that opens a client's change feed reads it too. */
+  private volatile long logId = LogIds.NONE;
+
   private long senderLogId = LogIds.NONE;
   private LogMismatchHandler logMismatchHandler = this::deliverUnlessConflicting;
 
