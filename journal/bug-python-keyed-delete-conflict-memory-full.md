@@ -9,9 +9,9 @@ without writes. With `read-only` credentials, such a Java function failed with `
 
 **Fix.** My first fix admitted only the fences of calls that tried to delete. Now [every fence is a delete](bug-fence-removed-before-lifetime.md).
 A client that may not commit cannot be repeating a commit, so its call only looks the key up, as in 0.2.0.
-A fence that commits under the condition of a fixed id shows that no copy has committed and stops all others, so no cancellation follows.
+Omitting the cancellation after a fence [hid the commit of another request](bug-reused-id-with-key-409.md), so both records remain.
 
 **Limit.** While the disks refuse deletes too, such a call fails with `DISK_FULL`. Only a write can stop an earlier commit, so any other answer could be wrong.
 
 **Tests.** `FullMemoryScenarioTest.runsFunctionWithoutWritesWithIdempotencyKeyOfAnyShard` and `reportsFailedConditionOfDeleteWithIdempotencyKeyOfAnyShard`;
-`RepeatTest.returnsResultWithoutWritesToClientWithReadOnlyAccess`; `RepeatScenarioTest.appendsOneRecordForFailedConditionWithId`.
+`RepeatTest.returnsResultWithoutWritesToClientWithReadOnlyAccess`; `RepeatScenarioTest.appendsOnlyFenceAndCancellationForFailedConditionWithId`.

@@ -177,7 +177,7 @@ class RepeatScenarioTest {
   }
 
   @Test
-  void appendsOneRecordForFailedConditionWithId() {
+  void appendsOnlyFenceAndCancellationForFailedConditionWithId() {
     String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     Set<TransactionId> appendedIds = new HashSet<>();
     cluster
@@ -194,7 +194,7 @@ class RepeatScenarioTest {
             OPTIONS, transactionId, preconditions, RepeatScenarioTest::addSale);
 
     assertThat(awaitFailure(commit)).hasMessageContaining("CONDITION_FAILED");
-    assertThat(appendedIds).hasSize(1);
+    assertThat(appendedIds).hasSize(2);
     putSeat();
     assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("CANCELLED");
   }
@@ -284,6 +284,21 @@ class RepeatScenarioTest {
     assertThat(sellWithId(transactionId).position()).isEqualTo(commit.position());
     assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, transactionId)))
         .contains(commit.position());
+  }
+
+  @Test
+  void refusesCommittedIdWithOtherKeyAndFailingCondition() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    sellWithId(transactionId);
+
+    var otherRequest =
+        second.commitConditionally(
+            OPTIONS.withIdempotencyKey("other-payment"),
+            transactionId,
+            List.of(Precondition.ofPresence(SEAT)),
+            RepeatScenarioTest::addSale);
+
+    assertThat(awaitFailure(otherRequest)).hasMessageContaining("IDEMPOTENCY_KEY_REUSED");
   }
 
   @Test

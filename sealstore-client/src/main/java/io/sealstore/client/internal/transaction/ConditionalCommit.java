@@ -57,9 +57,6 @@ final class ConditionalCommit implements Commit.Listener {
   /** Whether the log has decided the fixed id, so that another attempt would get that verdict. */
   private boolean isFixedIdDecided;
 
-  /** Whether a fence has shown that no copy of the fixed id has committed, and stops all others. */
-  private boolean isFixedIdFenced;
-
   ConditionalCommit(
       Session session,
       TransactionOptions options,
@@ -105,7 +102,7 @@ final class ConditionalCommit implements Commit.Listener {
     return fixedId == null
         ? result
         : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
-            .confirmResult(result, () -> isFixedIdDecided || isFixedIdFenced);
+            .confirmResult(result, () -> isFixedIdDecided);
   }
 
   /** Starts a commit that ends the turn of {@code reservationId}. */
@@ -186,22 +183,9 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   private void fenceKey(IdempotencyKey key, RuntimeException failure) {
-    Consumer<Boolean> report =
-        isFirstConditionMet -> {
-          isFixedIdFenced =
-              isFirstConditionMet
-                  && fixedId != null
-                  && fixedId.logId() == session.environment.getLogId();
-          reportFailure(failure);
-        };
-    Condition condition = conditions.get(0);
     new IdempotencyFence<@Nullable Void>(
-            session, options, deadlineNanos, key, retries, result, report)
-        .commitFence(
-            fixedId == null
-                ? condition
-                : Condition.ofAbsenceSince(
-                    condition.key(), fixedId.cancellation().originPosition()));
+            session, options, deadlineNanos, key, retries, result, () -> reportFailure(failure))
+        .commitFence();
   }
 
   private void reportFailure(RuntimeException failure) {

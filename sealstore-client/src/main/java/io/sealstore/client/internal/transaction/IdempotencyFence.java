@@ -20,7 +20,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,7 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   private final IdempotencyKey key;
   private final List<Retry> retries;
   private final CompletableFuture<TransactionResult<T>> result;
-  private final Consumer<Boolean> onFinal;
+  private final Runnable onFinal;
   private final Key recordKey;
   private final WriteBuffer writes = new WriteBuffer();
   private final Contender contender;
@@ -56,9 +55,9 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   private boolean isConditionFresh;
 
   /**
-   * Calls {@code onFinal} when the answer may be reported, with whether this fence has committed
-   * under its first condition. Otherwise it completes {@code result}, as a repeat if the key has
-   * been used meanwhile, or with the reason for which the fence has failed.
+   * Calls {@code onFinal} when the answer may be reported. Otherwise it completes {@code result},
+   * as a repeat if the key has been used meanwhile, or with the reason for which the fence has
+   * failed.
    */
   IdempotencyFence(
       Session session,
@@ -67,7 +66,7 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
       IdempotencyKey key,
       List<Retry> retries,
       CompletableFuture<TransactionResult<T>> result,
-      Consumer<Boolean> onFinal) {
+      Runnable onFinal) {
     this.session = session;
     this.options = options.withMaxAttemptCount(Integer.MAX_VALUE);
     this.deadlineNanos = deadlineNanos;
@@ -87,14 +86,9 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   }
 
   void commitFence() {
-    commitFence(IdempotencyRecords.createUnusedCondition(recordKey));
-  }
-
-  /** {@code firstCondition} holds only if the key is unused. */
-  void commitFence(Condition firstCondition) {
     writes.delete(recordKey);
     writes.seal();
-    conditions = List.of(firstCondition);
+    conditions = List.of(IdempotencyRecords.createUnusedCondition(recordKey));
     sendCommit();
   }
 
@@ -103,7 +97,7 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
     Outcome outcome = reply.outcome();
     contender.finishAttempt(reply);
     if (outcome.verdict() == Verdict.COMMITTED) {
-      onFinal.accept(!isConditionFresh);
+      onFinal.run();
     } else if (!reply.mismatches().isEmpty()) {
       handleMismatch(reply.mismatches().get(0), reply.snapshot());
     } else if (outcome.verdict() == Verdict.CONFLICT
@@ -130,7 +124,7 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
     } else if (failure instanceof NotAppliedException denial
         && denial.getReason() == Reason.PERMISSION_DENIED) {
       // A client that cannot commit repeats no commit. It only looks the key up.
-      onFinal.accept(false);
+      onFinal.run();
     } else {
       result.completeExceptionally(
           failure instanceof NotAppliedException refusal && !retries.isEmpty()
@@ -152,7 +146,7 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
           session, options, deadlineNanos, key, retries, result, this::sendCommit);
     } else if (isConditionFresh && !record.isOmitted()) {
       // A concurrent call has written a fence since, which aborts the same commits.
-      onFinal.accept(false);
+      onFinal.run();
     } else {
       isConditionFresh = true;
       conditions =

@@ -577,8 +577,7 @@ final class TransactionRunner<T extends @Nullable Object>
     if (key == null) {
       report.run();
     } else {
-      new IdempotencyFence<T>(
-              session, options, deadlineNanos, key, retries, result, unused -> report.run())
+      new IdempotencyFence<T>(session, options, deadlineNanos, key, retries, result, report)
           .commitFence();
     }
   }
