@@ -14,13 +14,16 @@ import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.Overload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +163,28 @@ class FormerLogClientScenarioTest {
     createLogBesidePausedNodes("gateway-1").forEach(SimulatedNode::resume);
 
     assertThat(readFormerRecord(cluster.connectClient().getApi())).isEmpty();
+  }
+
+  /** With that log, its next {@code STALE} read would pass without a barrier. */
+  @Test
+  void takesNoFormerLogFromOverloadNoticeOfResumedGateway() {
+    createLogBesidePausedNodes("gateway-1").forEach(SimulatedNode::resume);
+    var hasNotice = new AtomicBoolean();
+    cluster
+        .getNetwork()
+        .observeSends(sent ->
+            hasNotice.compareAndSet(
+                false, sent.message() instanceof Overload && sent.senderId().equals("gateway-1")));
+    SimulatedClient newClient = cluster.connectClient();
+
+    for (int index = 0; index < 500 && !hasNotice.get(); index++) {
+      var _ = newClient.getApi().runReadOnly(OPTIONS, transaction -> transaction.get(SEAT));
+      cluster.runFor(Duration.ofMillis(1));
+    }
+    cluster.runFor(Duration.ofMillis(1));
+
+    assertThat(hasNotice).isTrue();
+    assertThat(newClient.getProcess().getEnvironment().getLogId()).isEqualTo(LogIds.NONE);
   }
 
   /** The HTTP service of a paused node is such a client. */

@@ -1,8 +1,14 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.message.ClientMessage.ChangeReply;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.LayoutMessage.LogReport;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
@@ -24,12 +30,28 @@ final class LogSelector implements Environment.LogMismatchHandler {
 
   @Override
   public void handleMismatch(Peer sender, long senderLogId, Message message) {
-    if (senderLogId == LogIds.NONE || message instanceof Refusal || message instanceof Pong) {
-      environment.deliverMessage(sender, message);
-    } else if (environment.getLogId() == LogIds.NONE || message instanceof LogReport) {
+    boolean hasLog = environment.getLogId() != LogIds.NONE;
+    if (senderLogId != LogIds.NONE
+        && (hasLog ? message instanceof LogReport : followsBarrier(message))) {
       environment.setLogId(senderLogId);
       recentPosition.clearPosition();
       environment.deliverMessage(sender, message);
+    } else if (senderLogId == LogIds.NONE
+        || !hasLog
+        || message instanceof Refusal
+        || message instanceof Pong) {
+      environment.deliverMessage(sender, message);
     }
+  }
+
+  /** Returns whether a client without a log gets {@code message} only from a log that works. */
+  private static boolean followsBarrier(Message message) {
+    return message instanceof ReadReply
+        || message instanceof ScanReply
+        || message instanceof TableScanReply
+        || message instanceof ChangeReply
+        || message instanceof ValidateReply
+        || message instanceof CommitReply
+        || message instanceof LogReport;
   }
 }
