@@ -134,6 +134,9 @@ public final class CredentialIssuer {
   /** Stops trusting all authorities but the newest, unless an identity still needs one of them. */
   public Path retireAuthorities() throws IOException {
     CertificateAuthority authority = readAuthority();
+    if (!readCertificates(trustFile).getLast().equals(authority.getCertificate())) {
+      throw createAuthorityMismatch("the newest authority");
+    }
     for (String name : listIdentityNames()) {
       if (!readCertificate(name)
           .getIssuerX500Principal()
@@ -168,6 +171,10 @@ public final class CredentialIssuer {
 
   private List<Path> writeIdentities(List<Identity> identities) throws IOException {
     CertificateAuthority authority = readAuthority();
+    if (!identities.isEmpty()
+        && !readCertificates(trustFile).contains(authority.getCertificate())) {
+      throw createAuthorityMismatch("an authority");
+    }
     return identities.parallelStream().map(identity -> writeIdentity(authority, identity)).toList();
   }
 
@@ -207,11 +214,22 @@ public final class CredentialIssuer {
     }
   }
 
+  private IllegalArgumentException createAuthorityMismatch(String expectedAuthority) {
+    return new IllegalArgumentException(
+        ("file=%s is not %s of file=%s; use the copy that the last 'sealstore credentials"
+                + " add-authority' wrote, or run that again")
+            .formatted(authorityFile, expectedAuthority, trustFile));
+  }
+
   private X509Certificate readCertificate(String name) throws IOException {
+    return readCertificates(getIdentityFile(name)).getFirst();
+  }
+
+  private static List<X509Certificate> readCertificates(Path file) throws IOException {
     try {
-      return PemFile.readFile(getIdentityFile(name)).parseCertificates().getFirst();
+      return PemFile.readFile(file).parseCertificates();
     } catch (GeneralSecurityException e) {
-      throw new IOException("invalid file=" + getIdentityFile(name) + ": " + e.getMessage(), e);
+      throw new IOException("invalid file=" + file + ": " + e.getMessage(), e);
     }
   }
 

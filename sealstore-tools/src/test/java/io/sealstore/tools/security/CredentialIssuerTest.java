@@ -1,0 +1,79 @@
+package io.sealstore.tools.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.transport.security.Access;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator fetches the offline copy of the authority from before its replacement. */
+class CredentialIssuerTest {
+  private static final List<String> NAMES = List.of("admin", "node", "read-only", "read-write");
+
+  @TempDir Path directory;
+  private CredentialIssuer issuer;
+  private String earlierAuthority;
+
+  @BeforeEach
+  void addSecondAuthority() throws IOException {
+    Path clusterFile = directory.resolve("cluster.toml");
+    Files.writeString(
+        clusterFile,
+        """
+        cluster_id = "test"
+        tolerance = 0
+        stripes = 1
+        shards = 1
+        credentials_directory = "credentials"
+
+        [[nodes]]
+        id = "node"
+        address = "127.0.0.1:7000"
+        roles = ["layout", "sequencer", "storage", "reader", "gateway"]
+        data_directory = "data"
+        shard = 0
+        """);
+    issuer = new CredentialIssuer(clusterFile, ClusterConfig.load(clusterFile));
+    issuer.issueMissingCredentials();
+    earlierAuthority = Files.readString(directory.resolve("authority.pem"));
+    issuer.addAuthority();
+  }
+
+  @Test
+  void signsNothingWithRetiredAuthority() throws IOException {
+    issuer.renewCredentials(NAMES);
+    issuer.retireAuthorities();
+    Path identityFile = directory.resolve("credentials/admin.pem");
+    String identity = Files.readString(identityFile);
+    Files.writeString(directory.resolve("authority.pem"), earlierAuthority);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> issuer.renewCredentials(NAMES))
+        .withMessageContainingAll("authority.pem", "ca.crt");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> issuer.issueCredentials("reports", Access.READ_ONLY));
+    assertThat(identityFile).hasContent(identity);
+    assertThat(directory.resolve("credentials/reports.pem")).doesNotExist();
+  }
+
+  /** The earlier authority's certificates are those that the replacement is to revoke. */
+  @Test
+  void keepsNewestAuthorityIfEarlierOneHasRenewedAllIdentities() throws IOException {
+    Files.writeString(directory.resolve("authority.pem"), earlierAuthority);
+    issuer.renewCredentials(NAMES);
+    Path trustFile = directory.resolve("credentials/ca.crt");
+    String trustedAuthorities = Files.readString(trustFile);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(issuer::retireAuthorities)
+        .withMessageContaining("not the newest");
+    assertThat(trustFile).hasContent(trustedAuthorities);
+  }
+}
