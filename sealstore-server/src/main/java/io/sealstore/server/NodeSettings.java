@@ -10,6 +10,7 @@ import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -38,9 +39,13 @@ public record NodeSettings(
 
   /** Returns the settings of {@code nodeId} in {@code cluster}, on this machine or container. */
   public static NodeSettings createForNode(ClusterConfig cluster, String nodeId) {
-
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return createForNode(cluster, nodeId, totalBytes, new HostMemory(Path.of("/")));
+  }
+
+  static NodeSettings createForNode(
+      ClusterConfig cluster, String nodeId, long totalBytes, HostMemory memory) {
     Executor populator =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
     int readerCount = countHostReaders(cluster, nodeId);
@@ -60,7 +65,7 @@ public record NodeSettings(
                             Runtime.getRuntime().totalMemory(),
                             limitBytes,
                             readerCount,
-                            HostMemory::readAvailableBytes)),
+                            memory::readAvailableBytes)),
                 limitBytes)
             .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
