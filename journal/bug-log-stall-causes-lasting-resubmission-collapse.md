@@ -27,7 +27,7 @@ Delaying `Confirm` under a backlog, as the first report proposed, was not tried,
 
 ## Cost
 
-After any loss a gateway needs about six round trips to regain its full window. While appends take over 0.5 s, it stays at one small batch or one large entry.
+After any loss a gateway needs about six round trips to regain its full window. The fixed 0.5 s [stopped all commits on slow disks](bug-slow-disks-collapse-goodput-and-expiry.md).
 Each commit takes an entry in a map of its connection, and two or three bytes on the wire.
 
 ## Tests

@@ -16,7 +16,13 @@ final class AppendWindow {
   /** Well below the longest timeout of a hole. */
   private static final long MAX_LATENCY_NANOS = Timing.MAX_LAG_NANOS / 2;
 
+  /** A write can wait for the sync of the previous group before its own starts. */
+  private static final int BASE_LATENCY_FACTOR = 2;
+
   private long limitBytes = MAX_BYTES;
+
+  /** The lowest latency since the limit was last at its minimum. No smaller limit lowers it. */
+  private long baseLatencyNanos;
 
   boolean isLimited() {
     return limitBytes < MAX_BYTES;
@@ -33,8 +39,10 @@ final class AppendWindow {
 
   void recordCompletion(int entryBytes, long latencyNanos) {
     if (isLimited()) {
+      baseLatencyNanos =
+          limitBytes == MIN_BYTES ? latencyNanos : Math.min(baseLatencyNanos, latencyNanos);
       limitBytes =
-          latencyNanos <= MAX_LATENCY_NANOS
+          latencyNanos <= Math.max(MAX_LATENCY_NANOS, BASE_LATENCY_FACTOR * baseLatencyNanos)
               ? limitBytes + entryBytes
               : Math.max(MIN_BYTES, limitBytes - entryBytes / 2);
     }
