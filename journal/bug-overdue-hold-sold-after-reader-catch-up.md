@@ -10,7 +10,7 @@
 Requiring its snapshot alone would check nearly every resubmission of a failover, even in a cluster without any expiry time. The tester's script then showed no violation in 14 rounds.
 
 **The same mistake elsewhere.** A read of several shards waited for the delete, and then returned the hold from the snapshot that the gateway had fixed before. The gateway now repeats a fresh one once.
-A transaction's later reads must keep its snapshot, so they can still return the hold. The delete then aborts the transaction if it writes.
+See also [later reads](bug-later-table-or-read-returns-overdue-record.md).
 
 **Cost.** A table scan starts one barrier and one poll later, about 20 ms. While full disks refuse deletes, a fresh read of several keys with an overdue record runs twice.
 

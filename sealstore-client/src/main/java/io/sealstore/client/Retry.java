@@ -15,7 +15,7 @@ public record Retry(Cause cause, Optional<Key> key) {
     CONFLICT,
     /** The attempt wrote a contended key that was reserved for another transaction. */
     RESERVED,
-    /** The cluster had discarded the attempt's snapshot. */
+    /** The cluster had discarded the attempt's snapshot, or that had a record long expired. */
     SNAPSHOT_TOO_OLD,
     /**
      * The attempt wrote nothing, and its reads were too many to validate or used the snapshot view.

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No overdue hold is returned or sold, although its shard's readers or the snapshot are behind. */
 class ReaderCatchUpScenarioTest {
@@ -78,8 +82,7 @@ class ReaderCatchUpScenarioTest {
   /** The hold's shard has two of the keys, so it holds the read instead of refusing it. */
   @Test
   void returnsNoOverdueHoldToReadOfTwoShardsThatAwaitsItsDelete() {
-    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
-    cluster.runFor(Duration.ofSeconds(5));
+    commitOverdueHold();
     var read =
         client.runReadOnly(
             view -> view.getAll(List.of(HOLD, HOLD.withSortKey(new byte[1]), TICKET)));
@@ -88,6 +91,98 @@ class ReaderCatchUpScenarioTest {
     sweeps.releaseMessages();
 
     assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
+  }
+
+  @Test
+  void returnsNoOverdueHoldInSecondTableOfScan() {
+    commitOverdueHold();
+    List<Key> keys = new ArrayList<>();
+    var scan =
+        client.scanTables(
+            TransactionOptions.DEFAULT,
+            List.of("ticket", "hold"),
+            page -> {
+              page.forEach(record -> keys.add(record.key()));
+              return CompletableFuture.<Void>completedFuture(null);
+            });
+    cluster.runFor(Duration.ofMillis(500));
+
+    sweeps.releaseMessages();
+    cluster.waitForResult(scan);
+
+    assertThat(keys).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsNoOverdueHoldToSecondReadOfTransaction(boolean isScanned) {
+    commitOverdueHold();
+    var section = ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey());
+    var isHeld =
+        client.runReadOnly(view ->
+            view.get(TICKET)
+                .thenCompose(_ ->
+                    isScanned
+                        ? view.scan(section).thenApply(page -> !page.records().isEmpty())
+                        : view.get(HOLD).thenApply(Optional::isPresent)));
+    cluster.runFor(Duration.ofMillis(500));
+
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(isHeld).value()).isFalse();
+  }
+
+  /** Each read meets holds that are overdue by then, but only the first were so at the start. */
+  @Test
+  void finishesTransactionOfTwoReadsWhileHoldsKeepBecomingOverdue() {
+    startLateExpiry(Duration.ofMillis(1200));
+    long overdueMillis = cluster.getSimulation().getWallClockMillis() - 1400;
+
+    var result =
+        cluster.waitForResult(
+            client.runReadOnly(view ->
+                view.get(TICKET)
+                    .thenCompose(_ -> view.scan(ScanQuery.ofPartition("hold", "section")))));
+
+    assertThat(result.retries()).hasSizeLessThanOrEqualTo(1);
+    assertThat(result.value().records())
+        .isNotEmpty()
+        .allMatch(record -> record.expiryTime().orElseThrow().toEpochMilli() > overdueMillis);
+  }
+
+  /** The wait outlasts the gateway's timeout, so the client repeats its request. */
+  @Test
+  void scansTableWhileEachDeleteTakesSixSeconds() {
+    startLateExpiry(Duration.ofSeconds(6));
+    long overdueMillis = cluster.getSimulation().getWallClockMillis() - 1400;
+    List<VersionedRecord> records = new ArrayList<>();
+
+    cluster.waitForResult(
+        client.scanTable(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)),
+            "hold",
+            page -> {
+              records.addAll(page);
+              return CompletableFuture.<Void>completedFuture(null);
+            }));
+
+    assertThat(records)
+        .isNotEmpty()
+        .allMatch(record -> record.expiryTime().orElseThrow().toEpochMilli() > overdueMillis);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
+  void scansPartitionWhileEachDeleteTakesSixSeconds() {
+    startLateExpiry(Duration.ofSeconds(6));
+
+    var scan =
+        client.runReadOnly(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)),
+            view -> view.scan(ScanQuery.ofPartition("hold", "section")));
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(scan).isCompleted();
   }
 
   /** The purchase has read the hold in time, from a reader that has failed since. */
@@ -113,6 +208,24 @@ class ReaderCatchUpScenarioTest {
 
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(TICKET))).value())
         .isEmpty();
+  }
+
+  /** A hold expires every 20 ms, for 30 s. */
+  private void startLateExpiry(Duration deleteDelay) {
+    commitWrites(writes ->
+        IntStream.range(0, 1500)
+            .forEach(index ->
+                writes.put(
+                    Key.of("hold", "section", "s" + index),
+                    new byte[1],
+                    Duration.ofMillis(20L * index + 1))));
+    sweeps.setDelay(deleteDelay.toNanos());
+    cluster.runFor(Duration.ofSeconds(4));
+  }
+
+  private void commitOverdueHold() {
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    cluster.runFor(Duration.ofSeconds(5));
   }
 
   /** The readers go on answering the gateways and reading the clocks, as just after a pause. */

@@ -44,10 +44,19 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Has one value per requested key, of which at least one is not omitted. */
+  /**
+   * Has one value per requested key, of which at least one is not omitted.
+   *
+   * @param overdueMillis if a value may be overdue, the expiry time through which it is, or else 0
+   */
   @WireId(2)
-  record ReadReply(long requestId, long snapshot, List<VersionedValue> values)
-      implements ClientMessage {}
+  record ReadReply(
+      long requestId, long snapshot, List<VersionedValue> values, @Varint long overdueMillis)
+      implements ClientMessage {
+    public ReadReply(long requestId, long snapshot, List<VersionedValue> values) {
+      this(requestId, snapshot, values, 0);
+    }
+  }
 
   /** Reads up to {@code limit} records of the partition of the key {@code partition}. */
   @WireId(3)
@@ -70,11 +79,23 @@ public sealed interface ClientMessage extends Message {
   /**
    * If {@code hasMore}, the range may continue after {@code lastSortKey}. That can be a deleted
    * record's, so {@code rows} may be empty.
+   *
+   * @param overdueMillis as in {@link ReadReply}
    */
   @WireId(4)
   record ScanReply(
-      long requestId, long snapshot, List<Row> rows, boolean hasMore, byte[] lastSortKey)
-      implements ClientMessage {}
+      long requestId,
+      long snapshot,
+      List<Row> rows,
+      boolean hasMore,
+      byte[] lastSortKey,
+      @Varint long overdueMillis)
+      implements ClientMessage {
+    public ScanReply(
+        long requestId, long snapshot, List<Row> rows, boolean hasMore, byte[] lastSortKey) {
+      this(requestId, snapshot, rows, hasMore, lastSortKey, 0);
+    }
+  }
 
   /**
    * Appends a record.
@@ -213,6 +234,8 @@ public sealed interface ClientMessage extends Message {
    * @param shardCount that of the scan's first reply, or 0 in its first request. It need not be
    *     that of the readers, which can change during the scan.
    * @param resumeToken empty at the start, and then that of the shard's previous reply
+   * @param laterTables in the first request, the other tables that the scan reads at its snapshot
+   * @param ageMillis how long ago the client sent the first copy of this request
    */
   @WireId(12)
   record TableScanRequest(
@@ -222,7 +245,9 @@ public sealed interface ClientMessage extends Message {
       String table,
       int shard,
       int shardCount,
-      byte[] resumeToken)
+      byte[] resumeToken,
+      List<String> laterTables,
+      @Varint long ageMillis)
       implements ClientMessage {
     public TableScanRequest {
       Limits.checkLimit("shardCount", shardCount, BucketRange.BUCKET_COUNT);

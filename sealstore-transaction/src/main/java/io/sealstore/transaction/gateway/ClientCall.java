@@ -89,12 +89,18 @@ record ClientCall(
   void sendReply(ClientMessage reply) {
     finishCall(
         switch (reply) {
-          case ReadReply read -> new ReadReply(requestId, read.snapshot(), read.values());
+          case ReadReply read ->
+              new ReadReply(requestId, read.snapshot(), read.values(), read.overdueMillis());
           case ValidateReply validation ->
               new ValidateReply(requestId, validation.snapshot(), validation.outcome());
           case ScanReply scan ->
               new ScanReply(
-                  requestId, scan.snapshot(), scan.rows(), scan.hasMore(), scan.lastSortKey());
+                  requestId,
+                  scan.snapshot(),
+                  scan.rows(),
+                  scan.hasMore(),
+                  scan.lastSortKey(),
+                  scan.overdueMillis());
           case TableScanReply page ->
               new TableScanReply(
                   requestId, page.snapshot(), page.shardCount(), page.rows(), page.resumeToken());

@@ -114,15 +114,15 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      startRead(
-          call,
-          request.selector(),
-          () -> router.routeScan(call.session().id, request, call::sendReply));
+      startRead(call, request.selector(), () -> batcher.overdueGuard.routeScan(call, request));
     }
   }
 
   private void handleTableScanRequest(Peer client, TableScanRequest request) {
     long sizeBytes = (long) request.table().length() + request.resumeToken().length;
+    for (String table : request.laterTables()) {
+      sizeBytes += AdmissionControl.KEY_OVERHEAD_BYTES + table.length();
+    }
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {

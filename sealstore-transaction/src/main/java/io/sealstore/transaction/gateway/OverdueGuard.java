@@ -8,19 +8,27 @@ import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.time.ClusterClock;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Orders delayed commits, fresh reads and new table scans after the deletes of overdue records
@@ -78,20 +86,22 @@ final class OverdueGuard {
   /**
    * Routes {@code read}. The shards of a split read wait for the deletes of its overdue records,
    * but answer at the snapshot that was fixed before. So a fresh one that returns any runs once
-   * more.
+   * more. Only the client can give any other read a later snapshot, so its reply is marked.
    */
   void routeRead(ClientCall call, ReadRequest read) {
     var options = new ReadRouter.ReadOptions(call.session().id, read.priority());
-    if (read.selector().mode() != Mode.FRESH || read.keys().size() < 2) {
-      router.routeRead(options, read.selector(), read.keys(), call::sendReply);
-      return;
-    }
     router.routeRead(
         options,
         read.selector(),
         read.keys(),
         reply -> {
-          if (reply instanceof ReadReply first && hasOverdueValue(first)) {
+          long overdueMillis = getOverdueMillis();
+          if (!(reply instanceof ReadReply first)
+              || !hasExpired(first.values(), VersionedValue::expiryMillis, overdueMillis)) {
+            call.sendReply(reply);
+          } else if (read.selector().mode() != Mode.FRESH) {
+            call.sendReply(new ReadReply(0, first.snapshot(), first.values(), overdueMillis));
+          } else if (read.keys().size() > 1) {
             router.routeRead(options, read.selector(), read.keys(), call::sendReply);
           } else {
             call.sendReply(reply);
@@ -99,16 +109,44 @@ final class OverdueGuard {
         });
   }
 
-  private boolean hasOverdueValue(ReadReply reply) {
-    long overdueMillis = getOverdueMillis();
-    return reply.values().stream()
-        .anyMatch(value ->
-            value.expiryMillis() != Mutation.NO_EXPIRY && value.expiryMillis() <= overdueMillis);
+  /** Routes {@code scan}, and marks a page of a fixed snapshot that has overdue records. */
+  void routeScan(ClientCall call, ScanRequest scan) {
+    router.routeScan(
+        call.session().id,
+        scan,
+        reply -> {
+          long overdueMillis = getOverdueMillis();
+          if (scan.selector().mode() == Mode.EXACT
+              && reply instanceof ScanReply page
+              && hasExpired(page.rows(), Row::expiryMillis, overdueMillis)) {
+            call.sendReply(
+                new ScanReply(
+                    0,
+                    page.snapshot(),
+                    page.rows(),
+                    page.hasMore(),
+                    page.lastSortKey(),
+                    overdueMillis));
+          } else {
+            call.sendReply(reply);
+          }
+        });
+  }
+
+  private static <T> boolean hasExpired(
+      List<T> records, ToLongFunction<T> expiryGetter, long timeMillis) {
+    for (int index = 0; index < records.size(); index++) {
+      long expiryMillis = expiryGetter.applyAsLong(records.get(index));
+      if (expiryMillis != Mutation.NO_EXPIRY && expiryMillis <= timeMillis) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
-   * Routes {@code scan}. A fresh snapshot follows the deletes of its table's records that are
-   * overdue now.
+   * Routes {@code scan}. A fresh snapshot follows the deletes of its tables' records that are
+   * overdue when the client first sent it. A later bound for each repeat would starve the scan.
    */
   void routeTableScan(ClientCall call, TableScanRequest scan) {
     if (scan.selector().mode() == Mode.FRESH) {
@@ -133,11 +171,15 @@ final class OverdueGuard {
       long firstOverdueMillis,
       long deadlineNanos) {
     long overdueMillis =
-        firstOverdueMillis == 0 && clock.hasLogTime() ? getOverdueMillis() : firstOverdueMillis;
+        firstOverdueMillis == 0 && clock.hasLogTime()
+            ? getOverdueMillis() - Math.max(0, scan.ageMillis())
+            : firstOverdueMillis;
     // After a pause the time is unknown, and any record with an expiry time may be overdue.
     if (readers.hasReaderForEveryShard()
         && !hasRecordExpiringBy(
-            scan.table(), snapshot, overdueMillis == 0 ? Long.MAX_VALUE : overdueMillis)) {
+            collectTableGroups(scan),
+            snapshot,
+            overdueMillis == 0 ? Long.MAX_VALUE : overdueMillis)) {
       router.routeTableScan(call.session().id, scan, call::sendReply);
     } else if (environment.getNanoTime() >= deadlineNanos) {
       String detail =
@@ -217,18 +259,25 @@ final class OverdueGuard {
     return submission.isResubmission() || !hasRecentSnapshot;
   }
 
-  private boolean hasRecordExpiringBy(String table, long snapshot, long timeMillis) {
-    int tableGroup;
-    try {
-      tableGroup = TableExpiry.getTableGroup(Key.ofScannedTable(table).getEncoded(), 0);
-    } catch (IllegalArgumentException _) {
-      return false; // A reader refuses the name.
-    }
+  private boolean hasRecordExpiringBy(BitSet tableGroups, long snapshot, long timeMillis) {
     return readers.checkExpiringRecords(
         BucketSet.ALL,
         snapshot,
         snapshot,
-        expiry -> expiry.tableGroup() == tableGroup && expiry.earliestMillis() <= timeMillis);
+        expiry -> tableGroups.get(expiry.tableGroup()) && expiry.earliestMillis() <= timeMillis);
+  }
+
+  /** Returns no group if a name is invalid, because a reader refuses that. */
+  private static BitSet collectTableGroups(TableScanRequest scan) {
+    var groups = new BitSet(TableExpiry.GROUP_COUNT);
+    try {
+      Stream.concat(Stream.of(scan.table()), scan.laterTables().stream())
+          .forEach(table ->
+              groups.set(TableExpiry.getTableGroup(Key.ofScannedTable(table).getEncoded(), 0)));
+    } catch (IllegalArgumentException _) {
+      groups.clear();
+    }
+    return groups;
   }
 
   private long getOverdueMillis() {

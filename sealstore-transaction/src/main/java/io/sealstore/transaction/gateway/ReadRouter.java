@@ -145,7 +145,9 @@ final class ReadRouter {
                   scan.table(),
                   scan.shard(),
                   scan.shardCount(),
-                  scan.resumeToken());
+                  scan.resumeToken(),
+                  /* laterTables= */ List.of(),
+                  scan.ageMillis());
           calls.startCall(
               readers.getShard(scan.getNextBucket()),
               id,

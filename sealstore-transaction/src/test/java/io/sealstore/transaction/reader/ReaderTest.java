@@ -260,6 +260,14 @@ class ReaderTest extends ReaderFixture {
     return new ShardTableScan(
         1,
         new TableScanRequest(
-            1, Priority.LOW, ofExact(getSnapshotAt(1)), table, shard, 2, resumeToken));
+            1,
+            Priority.LOW,
+            ofExact(getSnapshotAt(1)),
+            table,
+            shard,
+            2,
+            resumeToken,
+            List.of(),
+            0));
   }
 }

@@ -47,6 +47,7 @@ final class Attempt {
   private @Nullable AttemptRead<?> deferredRead;
 
   private boolean hasUntrackedReads;
+  private boolean hasOverdueRecord;
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
 
@@ -73,6 +74,22 @@ final class Attempt {
 
   boolean hasUntrackedReads() {
     return hasUntrackedReads;
+  }
+
+  /** Returns whether a read has returned a new one of the {@link OverdueRecords}. */
+  boolean hasOverdueRecord() {
+    return hasOverdueRecord;
+  }
+
+  /** Notes a record of a reply that has {@code overdueMillis}. */
+  void checkExpiry(Key key, long version, long expiryMillis, long overdueMillis) {
+    if (overdueMillis != 0) {
+      OverdueRecords records = transaction.getSnapshotPolicy().getOverdueRecords();
+      long nowNanos = transaction.getSession().dispatcher.getRecentNanos();
+      hasOverdueRecord |=
+          records != null
+              && records.tryAddRecord(key, version, expiryMillis, overdueMillis, nowNanos);
+    }
   }
 
   /** Makes the read of {@code key} the only one on which the result depends. */

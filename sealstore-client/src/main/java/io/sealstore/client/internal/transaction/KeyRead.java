@@ -67,7 +67,7 @@ final class KeyRead<T> extends AttemptRead<T> {
     if (localValues == null) {
       attempt.startRead(this);
     } else {
-      acceptValues(localValues);
+      acceptValues(localValues, /* overdueMillis= */ 0);
     }
   }
 
@@ -80,12 +80,12 @@ final class KeyRead<T> extends AttemptRead<T> {
   void processReply(ClientMessage message) {
     var reply = (ReadReply) message;
     if (attempt.acceptReply(this, reply.snapshot())) {
-      acceptValues(reply.values());
+      acceptValues(reply.values(), reply.overdueMillis());
     }
   }
 
   /** {@code replyValues} belong to the keys of {@link #collectMissingKeys}. */
-  private void acceptValues(List<VersionedValue> replyValues) {
+  private void acceptValues(List<VersionedValue> replyValues, long overdueMillis) {
     int index = firstMissingIndex;
     for (int replyIndex = 0; replyIndex < replyValues.size(); replyIndex++, index++) {
       while (values[index] != null) {
@@ -95,6 +95,8 @@ final class KeyRead<T> extends AttemptRead<T> {
         values[index] = replyValues.get(replyIndex);
         receivedBytes += values[index].value().length;
         missingCount--;
+        attempt.checkExpiry(
+            keys.get(index), values[index].version(), values[index].expiryMillis(), overdueMillis);
         if (isTracked) {
           attempt.reads.addKey(keys.get(index));
         }

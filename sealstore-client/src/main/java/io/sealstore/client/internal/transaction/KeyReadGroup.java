@@ -71,7 +71,10 @@ final class KeyReadGroup extends AttemptRead<Void> {
       int endIndex = startIndex + member.collectMissingKeys().size();
       member.processReply(
           new ReadReply(
-              reply.requestId(), reply.snapshot(), reply.values().subList(startIndex, endIndex)));
+              reply.requestId(),
+              reply.snapshot(),
+              reply.values().subList(startIndex, endIndex),
+              reply.overdueMillis()));
       startIndex = endIndex;
     }
   }

@@ -79,6 +79,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
         records.add(
             new VersionedRecord(
                 key, row.value(), row.version(), Mutation.toExpiryTime(row.expiryMillis())));
+        attempt.checkExpiry(key, row.version(), row.expiryMillis(), reply.overdueMillis());
         receivedBytes += row.sortKey().length + row.value().length;
       }
     }

@@ -5,6 +5,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the snapshots of one transaction's attempts and knows if they need validation (rule 10).
@@ -20,6 +21,8 @@ final class SnapshotPolicy {
 
   /** Whether {@link #minimumPosition} includes a barrier taken during this transaction. */
   private boolean hasBarrier;
+
+  private @Nullable OverdueRecords overdueRecords;
 
   SnapshotPolicy(Session session, TransactionOptions options) {
     this.session = session;
@@ -56,9 +59,17 @@ final class SnapshotPolicy {
   void acceptBarrierSnapshot(long snapshot) {
     needsBarrier = false;
     hasBarrier = true;
+    if (overdueRecords == null && !allowsStaleReads) {
+      overdueRecords = new OverdueRecords(snapshot, session.dispatcher.getRecentNanos());
+    }
     logId = session.environment.getLogId();
     minimumPosition = Math.max(minimumPosition, snapshot);
     session.recordRecentPosition(snapshot);
+  }
+
+  /** Returns null before the first barrier, and for stale reads. */
+  @Nullable OverdueRecords getOverdueRecords() {
+    return overdueRecords;
   }
 
   /** Returns whether an attempt that writes nothing may return without a validation. */

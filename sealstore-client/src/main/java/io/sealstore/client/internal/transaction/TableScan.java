@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
@@ -152,6 +153,7 @@ final class TableScan {
     private final String table;
     private final int shard;
     private byte[] resumeToken = {};
+    private long startNanos;
 
     Cursor(String table, int shard) {
       super(session, options.priority(), /* deadlineNanos= */ 0);
@@ -160,6 +162,7 @@ final class TableScan {
     }
 
     void requestPage() {
+      startNanos = session.environment.getNanoTime();
       setDeadlineNanos(session.computeDeadlineNanos(options));
       session.dispatcher.submitRequest(this);
     }
@@ -170,8 +173,18 @@ final class TableScan {
           snapshot == NO_POSITION
               ? snapshotPolicy.createSelector()
               : SnapshotSelector.ofExact(snapshot);
+      List<String> laterTables =
+          snapshot == NO_POSITION ? tables.subList(1, tables.size()) : List.of();
       return new TableScanRequest(
-          requestId, priority, selector, table, shard, shardCount, resumeToken);
+          requestId,
+          priority,
+          selector,
+          table,
+          shard,
+          shardCount,
+          resumeToken,
+          laterTables,
+          NANOSECONDS.toMillis(session.environment.getNanoTime() - startNanos));
     }
 
     @Override

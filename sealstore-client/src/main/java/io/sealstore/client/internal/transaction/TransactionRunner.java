@@ -329,6 +329,8 @@ final class TransactionRunner<T extends @Nullable Object>
   private void finishWithoutWrites() {
     if (!attempt.hasSnapshot()) {
       finishWithoutReads();
+    } else if (attempt.hasOverdueRecord() && canRetry()) {
+      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, "a record has expired"));
     } else if (snapshotPolicy.isFreshEnough()) {
       returnWithoutWrites(attempt.getSnapshot());
     } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {

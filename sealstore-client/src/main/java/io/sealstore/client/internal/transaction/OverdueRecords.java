@@ -1,0 +1,40 @@
+package io.sealstore.client.internal.transaction;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.transaction.Mutation;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The records that a transaction has read, and that existed and were overdue at its first barrier
+ * (rule 13). A later read waits for such a record's delete, but returns it from the earlier
+ * snapshot. They are finitely many, so one further attempt for each starves no transaction.
+ */
+final class OverdueRecords {
+  private final long barrierSnapshot;
+  private final long barrierNanos;
+  private Set<Key> keys = Set.of();
+
+  OverdueRecords(long barrierSnapshot, long barrierNanos) {
+    this.barrierSnapshot = barrierSnapshot;
+    this.barrierNanos = barrierNanos;
+  }
+
+  /**
+   * Returns whether the record is new among these. {@code overdueMillis} is of {@code nowNanos}.
+   */
+  boolean tryAddRecord(
+      Key key, long version, long expiryMillis, long overdueMillis, long nowNanos) {
+    if (expiryMillis == Mutation.NO_EXPIRY
+        || version > barrierSnapshot
+        || expiryMillis > overdueMillis - NANOSECONDS.toMillis(nowNanos - barrierNanos)) {
+      return false;
+    }
+    if (keys.isEmpty()) {
+      keys = new HashSet<>();
+    }
+    return keys.add(key);
+  }
+}
