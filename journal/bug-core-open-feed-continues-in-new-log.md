@@ -7,7 +7,8 @@
 
 **Fix.** A page names its log, and a feed fails with `POSITION_TRIMMED` at a page of another.
 A later tester found that a feed had no log before its first page (unread-feed-continues-in-new-log). It now starts with its client's, unless it starts at 0.
-So a client that has not yet noticed a new log refuses one feed from a position of that log.
+An idle client then refused a feed from a valid position of a restored cluster (idle-client-feed-refuses-valid-position), so such positions, which are unique, are exempt.
+In a cluster that was created anew without a restore, a client that has not yet noticed that refuses one feed from another client's position, which it cannot tell from a former one.
 
 **What remains.** A position is one number, so one that a subscriber has stored without the log id, or sends over HTTP, is still accepted by a cluster that was created anew
 without a restore. Starting every log above all earlier ones would end that, but a feed after position 0 must work on a new cluster.
@@ -15,4 +16,4 @@ without a restore. Starting every log above all earlier ones would end that, but
 An attempt started each log at an offset that follows the calendar, as a restore does, and refused all positions in the gap but 0. It was dropped before any test passed: the simulator's oracle,
 which holds every offset, ran out of memory. It would also have put all positions above 2^53, by which the backup tools recognize a restored log, and which JSON numbers do not hold.
 
-**Tests.** `ChangeFeedPrefetchTest.failsInClusterThatWasCreatedAnew` and the one after it.
+**Tests.** `ChangeFeedPrefetchTest.failsInClusterThatWasCreatedAnew` and the two after it.

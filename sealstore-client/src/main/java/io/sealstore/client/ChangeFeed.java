@@ -3,6 +3,7 @@ package io.sealstore.client;
 import static io.sealstore.client.BlockingCalls.awaitCall;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,7 +34,7 @@ public final class ChangeFeed {
 
   private Position position;
 
-  /** The log of {@link #position}. At first that is the client's, but 0 starts any log. */
+  /** The log of {@link #position}. At first that is the client's, which may be outdated. */
   private long logId;
 
   /** An estimate of the number of log entries that fit in a page. */
@@ -44,7 +45,9 @@ public final class ChangeFeed {
     this.client = client;
     this.options = options;
     this.position = after;
-    this.logId = after.value() == 0 ? LogIds.NONE : client.getLogId();
+    // Position 0 starts any log, and no other log accepts a position of a restored one.
+    boolean isAmbiguous = after.value() != 0 && after.value() < Layout.MIN_RESTORED_POSITION;
+    this.logId = isAmbiguous ? client.getLogId() : LogIds.NONE;
     this.tables = Set.copyOf(tables);
   }
 

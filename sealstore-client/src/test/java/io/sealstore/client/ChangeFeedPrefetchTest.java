@@ -85,6 +85,16 @@ class ChangeFeedPrefetchTest {
     assertThat(wholeFeed.readPage().logId()).isEqualTo(logId);
   }
 
+  @Test
+  void startsAtPositionOfRestoreThatClientHasNotNoticed() {
+    lastOffset = 1L << 42;
+    var start = new Position(Position.getSnapshotAt(lastOffset - 1));
+    var restoredFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, start, Set.of());
+    logId++;
+
+    assertThat(restoredFeed.readPage().resumePosition().getOffset()).isEqualTo(lastOffset);
+  }
+
   private CompletableFuture<ChangePage> readChanges(Position after) {
     if (remainingPageCount-- <= 0) {
       return failedFuture(
