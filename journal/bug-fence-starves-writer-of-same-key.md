@@ -14,7 +14,8 @@ The same mistake, that a fence was treated as a harmless or as a real conflict, 
 - A fence failed the last attempt of a function with a `CONFLICT` that named no key. That attempt now takes a turn, validates the function's own reads, and commits at the new snapshot.
 
 That made a Python call without writes wait for its own turn, with all writers of the hot key, as a later tester found: its fence lacked the `reservationId`. Its validation now ends the turn first
-(`test_ends_turn_before_fence_of_its_idempotency_key`).
+(`test_ends_turn_before_fence_of_its_idempotency_key`). I took the waiters, whom that did not dismiss, for a cost in speed. But after a sell-out, 33 to 47 of 60 buyers timed out, one turn after the other
+(python-keyed-sellout-times-out). So the failure of a version that no commit has, as in a validation, now declines the turn (`RepeatScenarioTest.dismissesWaiterUnlessFailedVersionIsOfCommit`).
 
 An HTTP writer with an id must take that turn itself, and the manual says so. The gateway cannot retry for it, because a fence must cancel its id for good.
 Beside 4 or 16 pollers, such a writer committed in its first turn in 8 of 8 runs, and without a turn starved for 6 s in 5 of 8.

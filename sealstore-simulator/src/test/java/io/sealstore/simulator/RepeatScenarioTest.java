@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.AsyncReservation;
 import io.sealstore.client.AsyncReservation.Status;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -19,6 +20,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -392,6 +395,42 @@ class RepeatScenarioTest {
     }
 
     assertThat(isCommitted).isTrue();
+  }
+
+  /** The Python client validates its reads with version 1, which no commit has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dismissesWaiterUnlessFailedVersionIsOfCommit(boolean isVersionOfCommit) {
+    putSeat();
+    long version = isVersionOfCommit ? Position.pack(Layout.FIRST_OFFSET, 1) : 1;
+    List<Precondition> preconditions = List.of(Precondition.ofVersion(SEAT, version));
+    LongFunction<CompletableFuture<Status>> pollTurn =
+        reservationId ->
+            first
+                .getReservation(reservationId)
+                .pollTurn(
+                    OPTIONS.withIdempotencyKey("payment-" + reservationId),
+                    preconditions,
+                    List.of(SEAT),
+                    List.of(),
+                    Duration.ofSeconds(1),
+                    OPTIONS.timeout());
+    assertThat(cluster.waitForResult(pollTurn.apply(1))).isEqualTo(Status.GRANTED);
+    var waiter = pollTurn.apply(2);
+    cluster.runFor(Duration.ofMillis(50));
+
+    var validation =
+        first
+            .getReservation(1)
+            .commitConditionally(
+                OPTIONS.withIdempotencyKey("payment-1"),
+                null,
+                preconditions,
+                RepeatScenarioTest::addSale);
+
+    assertThat(awaitFailure(validation)).hasMessageContaining("CONDITION_FAILED");
+    assertThat(cluster.waitForResult(waiter))
+        .isEqualTo(isVersionOfCommit ? Status.GRANTED : Status.DISMISSED);
   }
 
   private void startPollers() {

@@ -16,6 +16,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
@@ -308,12 +309,16 @@ final class ConditionalCommit implements Commit.Listener {
     return null;
   }
 
-  /** The caller is likely to read again and to write, so the waiters keep their turns. */
+  /**
+   * The caller is likely to read again and to write, so the waiters keep their turns. A version
+   * that no commit has expects no record, or makes the request a mere validation of the other
+   * conditions.
+   */
   private boolean isOutdatedRead(Mismatch mismatch) {
     Condition condition = conditions.get(mismatch.index());
     return condition.kind() == Condition.Kind.UNCHANGED_RANGE
         || (condition.kind() == Condition.Kind.VERSION
-            && condition.version() != VersionedRecord.ABSENT_VERSION);
+            && condition.version() >= Position.pack(Layout.FIRST_OFFSET, 0));
   }
 
   private void awaitTurn(Runnable onTurn) {
