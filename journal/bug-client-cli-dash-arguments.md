@@ -17,3 +17,5 @@ of another bug showed that. `init` is exempt (`InitCommandTest.endsListOfHostsAt
 **Cost.** `--help` after a parameter is a usage error.
 
 **Tests.** In `RecordCommandsTest`, `acceptsTextWithDashOnlyWhereItIsUnambiguous` and `rejectsOptionInPlaceOfOmittedValue`.
+
+A later tester saw that a key `--json` after `--` still selected JSON for an error (`RecordCommandsTest.printsNoJsonErrorForKeyThatEqualsOption`).

@@ -235,13 +235,13 @@ class Client:
         conditions, last_read = transaction._encode_conditions(), transaction._find_last_read()
         if last_read is not None:
             conditions.pop()
-        last_key, last_version = last_read or (ABSENT_KEY, 0)
+        last_key, last_version = last_read or (ABSENT_KEY, None)
         conditions.append({"key": encode_key(last_key), "version": FAILING_VERSION})
         request = {"conditions": conditions, "deletes": [encode_key(ABSENT_KEY)], **encode_idempotency_key(key)}
         try:
             return self._gateways.send_request("commit", request | turn_field, deadline)
         except NotAppliedError as error:
-            if error.key != last_key or list(error.failed_versions) != [last_version]:
+            if error.key != last_key or len(error.failed_versions) != 1 or last_version not in (None, *error.failed_versions):
                 raise
         if transaction._snapshot_count > 1:
             self._known_log.check_id(transaction._log_id, self._known_log.fetch_id(deadline))

@@ -467,6 +467,13 @@ class ClientTest(unittest.TestCase):
                     client.run_transaction(lambda tx: (read_twice(tx), has_writes and tx.put(self.seat, "sold")))
                     self.assertEqual(len(runs_with_reads), expected_run_count)
 
+    def test_validates_function_without_reads_although_its_placeholder_key_has_record(self):
+        self.put_value(self.seat, "sold")
+        key = IdempotencyKey(self.partition)
+        with mock.patch("sealstore._client.ABSENT_KEY", self.seat):
+            self.assertEqual(self.client.run_transaction(lambda tx: 7, idempotency_key=key).value, 7)
+        self.assertEqual(self.client.get_records([self.seat])[0].value, b"sold")
+
     def test_trusts_absent_key_of_other_log_only_after_restore(self):
         def forward_to_new_log(path, body, forward=forward_request):
             status, reply = forward(path, body)

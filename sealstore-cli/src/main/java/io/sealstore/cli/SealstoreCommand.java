@@ -76,7 +76,10 @@ public final class SealstoreCommand implements IVersionProvider {
   public static void main(String[] arguments) {
     // Numbers are also formatted into file names, keys and output that programs parse.
     Locale.setDefault(Locale.ROOT);
-    boolean isJson = Arrays.asList(arguments).contains("--json");
+    boolean isJson =
+        Arrays.stream(arguments)
+            .takeWhile(argument -> !argument.equals("--"))
+            .anyMatch("--json"::equals);
     for (String argument : arguments) {
       // The JVM has replaced the invalid bytes, so different keys would name one record.
       if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {

@@ -125,6 +125,14 @@ class RecordCommandsTest {
     }
   }
 
+  @Test
+  void printsNoJsonErrorForKeyThatEqualsOption() throws Exception {
+    CommandResult result = cluster.runSubcommand("get", "--", "absent", "--json");
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output()).isEmpty();
+  }
+
   /** A shell omits an empty variable without quotes. */
   @Test
   void rejectsOptionInPlaceOfOmittedValue() throws Exception {

@@ -152,7 +152,9 @@ public final class BulkWriter implements AutoCloseable {
         if (failure.getReason() == Reason.OUT_OF_BOUNDS
             && failure.getKey().equals(Optional.of(RestoreFence.COUNTER_NAME))) {
           throw new NotAppliedException(
-              Reason.OUT_OF_BOUNDS, null, "another restore has replaced this one");
+              Reason.OUT_OF_BOUNDS,
+              null,
+              "another restore has replaced this one, or has finished first");
         }
         if (attempt == MAX_ATTEMPT_COUNT || failure.getReason() != Reason.OVERLOADED) {
           throw e;
