@@ -180,6 +180,7 @@ public final class Controller {
             environment,
             cluster,
             monitor,
+            detector,
             planner,
             history,
             settings,

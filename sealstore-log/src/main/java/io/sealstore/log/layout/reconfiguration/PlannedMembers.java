@@ -1,6 +1,7 @@
 package io.sealstore.log.layout.reconfiguration;
 
 import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.paxos.Proposer;
 import io.sealstore.protocol.Role;
@@ -14,11 +15,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The members that a {@link Reconfiguration} plans for the next epoch, and which have answered. */
 final class PlannedMembers {
   private final Layout layout;
   private final NodeMonitor monitor;
+  private final FailureDetector detector;
   private final Proposer proposer;
   private final SealRound sealRound;
   private final Probe probe;
@@ -30,12 +33,14 @@ final class PlannedMembers {
       Layout layout,
       Membership planned,
       NodeMonitor monitor,
+      FailureDetector detector,
       Proposer proposer,
       SealRound sealRound,
       long probeId) {
     this.layout = layout;
     this.planned = planned;
     this.monitor = monitor;
+    this.detector = detector;
     this.proposer = proposer;
     this.sealRound = sealRound;
     probe = new Probe(probeId, layout.epoch());
@@ -115,6 +120,12 @@ final class PlannedMembers {
         .anyMatch(health -> health.isDiskBusy() && health.canWriteState(Role.LAYOUT));
   }
 
+  /** Returns whether the replicas with idle disks would complete the seal, but do not answer. */
+  boolean isSealAwaitingLink() {
+    return !sealRound.hasRecoveryQuorums()
+        && sealRound.hasRecoveryQuorumsWith(this::findIdleReplica);
+  }
+
   List<String> getLayoutServerIds() {
     return planned.layoutServers().getNodeIds();
   }
@@ -133,6 +144,14 @@ final class PlannedMembers {
         .map(Member::nodeId)
         .distinct()
         .toList();
+  }
+
+  /** Includes a node that only this controller does not hear. */
+  private @Nullable Member findIdleReplica(String nodeId) {
+    Health health = monitor.getHealth(nodeId);
+    return !health.isDiskBusy() && health.canWriteState(Role.STORAGE) && !detector.hasFailed(nodeId)
+        ? monitor.getNodeStatus(nodeId).member()
+        : null;
   }
 
   private Stream<Member> getServersWithoutPromise() {

@@ -5,6 +5,7 @@ import static io.sealstore.log.Invariants.checkInvariant;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.paxos.Proposer;
 import io.sealstore.log.layout.placement.MemberHistory;
@@ -80,6 +81,7 @@ final class Reconfiguration {
       Environment environment,
       ClusterView cluster,
       NodeMonitor monitor,
+      FailureDetector detector,
       Planner planner,
       MemberHistory history,
       LayoutSettings settings,
@@ -104,7 +106,13 @@ final class Reconfiguration {
             monitor::sendMessage);
     plannedMembers =
         new PlannedMembers(
-            layout, plan.membership(), monitor, proposer, sealRound, environment.createRequestId());
+            layout,
+            plan.membership(),
+            monitor,
+            detector,
+            proposer,
+            sealRound,
+            environment.createRequestId());
     enterPhase(Phase.PREPARING);
   }
 
@@ -194,7 +202,8 @@ final class Reconfiguration {
   private boolean isPlannedChangeAwaitingDisks() {
     return plan.urgency() != Planner.Urgency.OUTAGE
         && (phase == Phase.SEALING || phase == Phase.COPYING)
-        && plannedMembers.hasBusyReplica();
+        && plannedMembers.hasBusyReplica()
+        && !plannedMembers.isSealAwaitingLink();
   }
 
   private void handleCopied(EntryCopier activeCopier, Copied copied) {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,17 @@ final class SealRound {
   }
 
   boolean hasRecoveryQuorums() {
+    return hasRecoveryQuorumsWith(_ -> null);
+  }
+
+  /** Also counts the incarnations that {@code findMember} returns as if they had replied. */
+  boolean hasRecoveryQuorumsWith(Function<String, @Nullable Member> findMember) {
     return layout.stripes().stream()
-        .allMatch(stripe -> quorum.isReachedForSeal(layout, stripe, this::findReplier));
+        .allMatch(stripe ->
+            quorum.isReachedForSeal(
+                layout,
+                stripe,
+                nodeId -> hasReplied(nodeId) ? findReplier(nodeId) : findMember.apply(nodeId)));
   }
 
   /** Returns why the replies must not become the next layout. */

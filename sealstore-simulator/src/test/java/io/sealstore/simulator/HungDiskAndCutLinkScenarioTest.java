@@ -1,0 +1,53 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.message.LayoutMessage.Accept;
+import io.sealstore.protocol.message.LayoutMessage.Seal;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * During a planned epoch change, one member's disk hangs and the controller is cut from others.
+ * That disk is not what the quorum lacks, so another controller must take over.
+ */
+@SuppressWarnings("NullAway.Init")
+class HungDiskAndCutLinkScenarioTest {
+  @AutoClose private SimulatedCluster cluster;
+
+  @Test
+  void resumesCommitsAfterFaultsDuringSeal() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(/* tolerance= */ 1, 1, 1, 0));
+
+    checkChange(cluster.holdMessages(Seal.class), "storage-0", List.of("storage-1"));
+  }
+
+  @Test
+  void resumesCommitsAfterFaultsDuringAcceptance() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(/* tolerance= */ 2, 1, 1, 0));
+
+    checkChange(cluster.holdMessages(Accept.class), "layout-1", List.of("layout-2", "layout-3"));
+  }
+
+  private void checkChange(MessageRule requests, String hungId, List<String> cutIds) {
+    var client = new SteadyClient(cluster, Duration.ofMillis(50));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getSequencer().stopGracefully();
+    cluster.waitUntil(() -> !requests.getHeldMessages().isEmpty(), RECOVERY_TIMEOUT);
+    List<String> controllerIds = List.of(requests.getHeldMessages().getFirst().senderId());
+    assertThat(controllerIds).doesNotContain(hungId).doesNotContainAnyElementsOf(cutIds);
+    client.resetMeasurements();
+
+    cluster.getNode(hungId).setDiskTaskDuration(Duration.ofDays(1));
+    var _ = cluster.getNetwork().blockLinks(controllerIds, cutIds);
+    var _ = cluster.getNetwork().blockLinks(cutIds, controllerIds);
+    requests.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(client.getMaxGap()).isLessThan(PartitionCheck.MAX_GAP);
+  }
+}
