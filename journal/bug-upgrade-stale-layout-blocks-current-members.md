@@ -16,6 +16,7 @@ replace the layout of an upgraded cluster that had shrunk and restarted. The evi
 **Rejected.** Yielding only to a layout that runs. Two former hosts that start together with the whole upgraded cluster, as after a power cut, would replace its layout again.
 
 **Limit.** If f+1 stale servers of a full group confirm each other and share no disk with the current layout, its servers still wait. The stale ones cannot recover, because they wait for
-those spares. Stop all nodes, and start the stale ones last.
+those spares. Stop all nodes, and give the stale ones empty directories. Starting them last, as first advised, does not help: the current servers wait for their answers.
+`admitsCurrentServersAfterStaleOnesOfFullGroup` is expected to fail, and `servesAfterStaleServersOfFullGroupAreEmptied` tests the remedy.
 
 **Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup` and `ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup`.

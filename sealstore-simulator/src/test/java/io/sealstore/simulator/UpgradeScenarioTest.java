@@ -2,9 +2,11 @@ package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.StagingSettings;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
@@ -26,6 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UpgradeScenarioTest {
   private static final String TABLE = "current";
   private static final int RECORD_COUNT = 20;
+  private static final List<String> STALE_SERVER_IDS = List.of("layout-0", "layout-1", "layout-2");
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
 
   private final Simulation simulation = new Simulation(1);
@@ -246,6 +249,81 @@ class UpgradeScenarioTest {
     cluster.pollUntil(() -> hasOpenedDisk(currentServer));
     cluster.declareLost("layout-1");
     assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-upgrade-stale-layout-blocks-current-members.md",
+      withExceptions = AssertionError.class)
+  void admitsCurrentServersAfterStaleOnesOfFullGroup() throws IOException {
+    startStaleServersFirst();
+
+    assertThat(hasOpenedDisk(cluster.getNode("layout-3"))).isTrue();
+  }
+
+  @Test
+  void servesAfterStaleServersOfFullGroupAreEmptied() throws IOException {
+    startStaleServersFirst();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+
+    STALE_SERVER_IDS.forEach(
+        nodeId -> cluster.getNode(nodeId).replaceDirectory(new SimulatedDirectory(simulation)));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+  }
+
+  /** The servers of epoch 1 return with its layout, and their successors answer one at a time. */
+  private void startStaleServersFirst() throws IOException {
+    cluster.close();
+    cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 3));
+    cluster.createLog();
+    List<SimulatedNode> staleServers = STALE_SERVER_IDS.stream().map(cluster::getNode).toList();
+    List<SimulatedDirectory> directories =
+        staleServers.stream().map(server -> server.getDirectory().createCopy()).toList();
+    for (int index = 0; index < staleServers.size(); index++) {
+      SimulatedNode server = staleServers.get(index);
+      server.replaceDirectory(directories.get(index));
+      cluster.pollUntil(() -> !cluster.getLayout().hasNode(server.getId()));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    cluster.putRecords(TABLE, RECORD_COUNT);
+    cluster.convertToVersion2();
+    staleServers.forEach(SimulatedNode::start);
+    for (String nodeId : List.of("layout-3", "layout-4")) {
+      cluster.getNode(nodeId).start();
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.getNode(nodeId).kill();
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  /** The only gateway in use stages at one stripe, so the other has only empty entries. */
+  @Test
+  void admitsFormerMemberWithEmptyEntriesWhileReplicaIsDown() throws IOException {
+    cluster.close();
+    ClusterSpec spec = ClusterSpec.of(1, /* stripeCount= */ 2, 1, 0);
+    var staging = StagingSettings.ofInterval(Duration.ofMillis(2).toNanos());
+    cluster =
+        new UpgradedCluster(simulation, spec.withSettings(spec.settings().withStaging(staging)));
+    runCurrentLog();
+    List<Group> stripes = cluster.getLayout().stripes();
+    List<String> formerIds = stripes.stream().map(stripe -> stripe.getNodeIds().get(0)).toList();
+    List<String> lostIds = stripes.stream().map(stripe -> stripe.getNodeIds().get(1)).toList();
+    formerIds.forEach(nodeId -> cluster.getNode(nodeId).kill());
+    cluster.pollUntil(() -> formerIds.stream().noneMatch(cluster.getLayout()::hasNode));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.convertToVersion2();
+
+    cluster.getNodes().stream()
+        .filter(node -> !lostIds.contains(node.getId()))
+        .forEach(SimulatedNode::start);
+
+    cluster.pollUntil(() ->
+        formerIds.stream()
+            .allMatch(id -> cluster.getNode(id).getDirectory().listFiles().contains("owner")));
   }
 
   @Test

@@ -62,6 +62,8 @@ final class EntryComparison {
           "the data directory holds another entry at epoch=%s offset=%s than node=%s: the cluster was created anew; start the node with an empty data directory"
               .formatted(epoch, read.offset(), read.nodeId()));
     }
+    // The position has no other candidate, so a silent replica cannot contradict this entry.
+    pendingReadsByRequestId.values().removeIf(pending -> pending.offset() == read.offset());
     hasEqualEntry |= read.expectedEntry().length >= MIN_UNIQUE_ENTRY_BYTES;
   }
 
