@@ -1,4 +1,4 @@
-# renew-with-retired-authority
+# renew-with-retired-authority and add-authority-extends-stale-trust
 
 **Found by** an independent tester (a model) of the operator's tools. Version 0.2.0 has it too.
 
@@ -10,6 +10,9 @@
 
 **The same mistake** was worse in `retire-authorities`. With the earlier copy between the steps of a replacement, it retired the *new* authority, so a leaked certificate stayed valid
 although all three steps had succeeded. It now requires the last authority of `ca.crt`. Signing does not, because an operator may have appended another authority's certificate.
+
+**A gap,** which a second tester found: the outdated file can be `ca.crt`. `add-authority` then wrote one without the current authority, and the new error had advised running it.
+It now refuses a `ca.crt` that lacks the issuer of any identity.
 
 **Cost.** After an interrupted `add-authority`, that command must run again before `retire-authorities`.
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 
 /** Writes the files of a cluster's certificate authority and of its identities. */
 public final class CredentialIssuer {
@@ -123,6 +124,7 @@ public final class CredentialIssuer {
 
   /** Creates the authority that signs from now on, and returns the file of trusted authorities. */
   public Path addAuthority() throws IOException {
+    checkIssuersAreTrusted();
     var authority = CertificateAuthority.createAuthority();
     String trusted = Files.exists(trustFile) ? Files.readString(trustFile).strip() + "\n" : "";
     // In this order, an interruption never leaves a signing key that is not trusted.
@@ -150,6 +152,22 @@ public final class CredentialIssuer {
     }
     writeTrustFile(authority.formatCertificate());
     return trustFile;
+  }
+
+  /** Distributing an outdated file of authorities would lock out every holder of an identity. */
+  private void checkIssuersAreTrusted() throws IOException {
+    List<X509Certificate> authorities =
+        Files.exists(trustFile) ? readCertificates(trustFile) : List.of();
+    for (String name : listIdentityNames()) {
+      X500Principal issuer = readCertificate(name).getIssuerX500Principal();
+      if (authorities.stream()
+          .map(X509Certificate::getSubjectX500Principal)
+          .noneMatch(issuer::equals)) {
+        throw new IllegalArgumentException(
+            "file=%s lacks the issuer of file=%s; copy the former from a node, or delete the latter"
+                .formatted(trustFile, getIdentityFile(name)));
+      }
+    }
   }
 
   private boolean isConfiguredNode(String name) {
@@ -216,7 +234,7 @@ public final class CredentialIssuer {
 
   private IllegalArgumentException createAuthorityMismatch(String expectedAuthority) {
     return new IllegalArgumentException(
-        ("file=%s is not %s of file=%s; use the copy that the last 'sealstore credentials"
+        ("file=%s is not %s of file=%s; use the copies that the last 'sealstore credentials"
                 + " add-authority' wrote, or run that again")
             .formatted(authorityFile, expectedAuthority, trustFile));
   }

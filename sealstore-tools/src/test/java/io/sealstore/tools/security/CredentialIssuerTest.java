@@ -20,6 +20,7 @@ class CredentialIssuerTest {
   @TempDir Path directory;
   private CredentialIssuer issuer;
   private String earlierAuthority;
+  private String earlierTrustedAuthorities;
 
   @BeforeEach
   void addSecondAuthority() throws IOException {
@@ -43,6 +44,7 @@ class CredentialIssuerTest {
     issuer = new CredentialIssuer(clusterFile, ClusterConfig.load(clusterFile));
     issuer.issueMissingCredentials();
     earlierAuthority = Files.readString(directory.resolve("authority.pem"));
+    earlierTrustedAuthorities = Files.readString(directory.resolve("credentials/ca.crt"));
     issuer.addAuthority();
   }
 
@@ -61,6 +63,20 @@ class CredentialIssuerTest {
         .isThrownBy(() -> issuer.issueCredentials("reports", Access.READ_ONLY));
     assertThat(identityFile).hasContent(identity);
     assertThat(directory.resolve("credentials/reports.pem")).doesNotExist();
+  }
+
+  @Test
+  void addsNoAuthorityToTrustFileThatLacksIssuerOfIdentities() throws IOException {
+    Path trustFile = directory.resolve("credentials/ca.crt");
+    issuer.renewCredentials(NAMES);
+    Files.writeString(trustFile, earlierTrustedAuthorities);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(issuer::addAuthority)
+        .withMessageContainingAll("admin.pem", "ca.crt");
+    assertThat(trustFile).hasContent(earlierTrustedAuthorities);
+    Files.delete(trustFile);
+    assertThatIllegalArgumentException().isThrownBy(issuer::addAuthority);
   }
 
   /** The earlier authority's certificates are those that the replacement is to revoke. */
