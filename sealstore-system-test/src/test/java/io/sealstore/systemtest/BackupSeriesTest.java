@@ -92,9 +92,39 @@ class BackupSeriesTest {
       restored.runSubcommand("restore", "--from", directory.resolve("first")).assertSuccess();
       report = restored.runSubcommand("backup", "--to", second, "--json").parseJson();
     }
-    BackupManifest manifest = new BackupDirectory(second).readManifest();
+    convertManifestToVersion2(second);
+
+    assertThat(CommandResult.runCommand("verify-backup", "--from", second, "--json").parseJson())
+        .isEqualTo(report);
+  }
+
+  @Test
+  void startsRangeOfVersion2ManifestThatPrecedesRestoreAtItsEnd() throws Exception {
+    Path first = directory.resolve("first");
+    putSeat(source, "a", 1);
+    source.runSubcommand("backup", "--to", first).assertSuccess();
+    createSourceAnew();
+    // Otherwise the probe of "local start" is a commit that precedes the restore.
+    source.runSubcommand("checkpoint").assertSuccess();
+    startBackup();
+    long emptyPosition = waitUntilCovered(0).getLastPosition();
+    source.runSubcommand("restore", "--from", first).assertSuccess();
+    BackupManifest expected = waitUntilCovered(putSeat(source, "b", 1));
+    stopBackups();
+    convertManifestToVersion2(getGeneration(1));
+
+    BackupManifest manifest = new BackupSeries(series).readGenerations().getFirst().manifest();
+
+    assertThat(manifest.getFirstPosition())
+        .isGreaterThan(emptyPosition)
+        .isEqualTo(expected.getFirstPosition());
+    assertThat(manifest.firstTimeMillis()).isEqualTo(expected.firstTimeMillis());
+  }
+
+  private static void convertManifestToVersion2(Path backupDirectory) throws IOException {
+    BackupManifest manifest = new BackupDirectory(backupDirectory).readManifest();
     Files.write(
-        second.resolve("manifest"),
+        backupDirectory.resolve("manifest"),
         new Envelope<>(BackupManifest.Version2.class, 2, new DiskOwner("", "backup"))
             .encode(
                 new BackupManifest.Version2(
@@ -106,9 +136,6 @@ class BackupSeriesTest {
                     manifest.segments(),
                     /* firstTimeMillis= */ 1,
                     manifest.lastTimeMillis())));
-
-    assertThat(CommandResult.runCommand("verify-backup", "--from", second, "--json").parseJson())
-        .isEqualTo(report);
   }
 
   @Test
@@ -222,10 +249,30 @@ class BackupSeriesTest {
     createTwoGenerations();
     source.killNodes();
 
-    source.runSubcommand("backup", "--to", series, "--continuous", "--retention", 0);
+    startBackup(source, "--retention", 0);
 
-    assertThat(getGeneration(1)).doesNotExist();
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () -> Optional.of("generation 1 exists").filter(_ -> Files.exists(getGeneration(1))));
     runCommand("verify-backup", "--from", series).assertSuccess();
+  }
+
+  @Test
+  void continuesAfterRestartDuringOutage() throws Exception {
+    createTwoGenerations();
+    source.killNodes();
+    Process backup =
+        CommandResult.createCommand(
+                "backup", "--config", source.getClusterFile(), "--to", series, "--continuous")
+            .start();
+    processes.add(backup);
+
+    assertThat(
+            backup.errorReader().lines().anyMatch(line -> line.contains("Waiting for the cluster")))
+        .as("the backup waits instead of exiting")
+        .isTrue();
+    source.startNodes();
+    waitUntilCovered(putSeat(source, "c", 1));
   }
 
   @Test

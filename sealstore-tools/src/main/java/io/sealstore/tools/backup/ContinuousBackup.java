@@ -150,6 +150,8 @@ public final class ContinuousBackup {
       Generation newest = series.findNewestGeneration();
       BackupDirectory continuedDirectory = null;
       if (newest != null) {
+        // An earlier process has reached it, so a failure is an outage and not a wrong address.
+        hasReachedCluster = true;
         deleteObsoleteGenerations(newest.manifest().lastTimeMillis(), newest.manifest().summary());
         if (!needsGeneration && series.isLast(newest)) {
           continuedDirectory = newest.directory();

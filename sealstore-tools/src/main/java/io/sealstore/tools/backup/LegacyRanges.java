@@ -19,7 +19,7 @@ final class LegacyRanges {
     LogSummary stored = manifest.summary();
     if (stored.restoreBaseBound() != 0
         || stored.firstOffset() != new CheckpointSet(manifest.checkpoints()).getManifestOffset()
-        || manifest.getFirstPosition() < Layout.MIN_RESTORED_POSITION) {
+        || manifest.getLastPosition() < Layout.MIN_RESTORED_POSITION) {
       return manifest;
     }
     try {
