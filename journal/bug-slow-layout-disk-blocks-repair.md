@@ -9,6 +9,9 @@ Both Paxos phases had the same mistake: if the quorum needed such a disk, no fai
 
 **Fix.** A layout server's heartbeat says whether its disk is busy, as a replica's does. An attempt does not time out while a vote that it lacks waits for such a disk, for up to 20 s in each phase, which is two writes.
 
+A second tester (a model) found that a slow spare replica then still never joined (slow-spare-never-joins). Its 10 s counted from the start of the attempt, which the promises had used up.
+Counting from the start of the probing was not enough, because its seal can wait behind another write. It now has 20 s too, unless its disk hangs.
+
 Replacing a slow layout server was rejected by reading. It writes once a minute, so a verdict on its disk would be minutes old.
 
 **Cost.** A repair waits for the slow disk, though commits do not. If the quorum needs that disk, an epoch change stops commits for one or two of its writes. `status` does not call it slow.

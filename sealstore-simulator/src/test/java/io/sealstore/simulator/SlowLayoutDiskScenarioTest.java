@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,20 @@ class SlowLayoutDiskScenarioTest {
         () -> cluster.getLayout().epoch() > 1, Duration.ofMillis(2 * WRITE_MILLIS + 3000));
     cluster.pollUntil("every group is repaired", cluster::isFullyReplicated);
     new ScenarioClient(cluster).commitRecord(0, 10);
+  }
+
+  @Test
+  void addsSlowSpareReplicaBesideSlowLayoutDisks() {
+    var _ = new SteadyClient(cluster, Duration.ofMillis(100));
+    cluster.getNodes(Role.LAYOUT).forEach(node -> setWriteDuration(node, WRITE_MILLIS));
+    setWriteDuration(cluster.getNode("storage-3"), WRITE_MILLIS);
+
+    cluster.getNode("storage-0").kill();
+
+    // One write each for the promise and the acceptance, and two for the spare's seal.
+    cluster.waitUntil(
+        () -> cluster.getLayout().epoch() > 1, Duration.ofMillis(4 * WRITE_MILLIS + 3000));
+    assertThat(cluster.getLayout().hasNode("storage-3")).isTrue();
   }
 
   private static void setWriteDuration(SimulatedNode node, long writeMillis) {

@@ -67,7 +67,10 @@ final class PlannedMembers {
   boolean isAwaitingOnlyDisks() {
     return getServersWithoutPromise().findAny().isEmpty()
         && getUnresponsiveMembers()
-            .allMatch(member -> probedMembers.contains(member) && monitor.isUp(member));
+            .allMatch(member ->
+                probedMembers.contains(member)
+                    && monitor.isUp(member)
+                    && monitor.getHealth(member.nodeId()).canWriteState(Role.STORAGE));
   }
 
   Stream<Member> getUnresponsiveMembers() {

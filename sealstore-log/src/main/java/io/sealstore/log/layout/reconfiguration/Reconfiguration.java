@@ -51,8 +51,8 @@ final class Reconfiguration {
 
   private static final int MAX_GRACE_FACTOR = 10;
 
-  /** A vote waits for at most two writes, neither of which counts as hung. */
-  private static final long MAX_VOTE_WAIT_NANOS = 2 * Timing.SETTLING_TIME_NANOS;
+  /** A vote or a spare's seal waits for two writes, neither of which counts as hung. */
+  private static final long MAX_REPLY_WAIT_NANOS = 2 * Timing.SETTLING_TIME_NANOS;
 
   private final Environment environment;
   private final ClusterView cluster;
@@ -66,7 +66,6 @@ final class Reconfiguration {
   private final SealRound sealRound;
   private final PlannedMembers plannedMembers;
   private final ControllerMetrics metrics;
-  private final long startNanos;
   private Phase phase = Phase.PREPARING;
   private long phaseStartNanos;
   private long progressNanos;
@@ -94,7 +93,6 @@ final class Reconfiguration {
     this.history = history;
     this.settings = settings;
     this.plan = plan;
-    startNanos = environment.getNanoTime();
     layout = cluster.getLayout();
     metrics = ControllerMetrics.registerCounters(environment.getMetrics());
     proposer = new Proposer(layout, cluster.getRecoveryQuorum(), ballot, monitor::sendMessage);
@@ -176,7 +174,7 @@ final class Reconfiguration {
       postponeTimeout(Timing.SETTLING_TIME_NANOS);
     }
     if (isVoteAwaitingDisk()) {
-      postponeTimeout(MAX_VOTE_WAIT_NANOS);
+      postponeTimeout(MAX_REPLY_WAIT_NANOS);
     }
     if (environment.getNanoTime() - sentNanos >= settings.heartbeatIntervalNanos()) {
       sendRequests();
@@ -241,7 +239,7 @@ final class Reconfiguration {
       startSealing();
     } else if (plannedMembers.isAwaitingOnlyDisks() && !planner.isChangeUrgent()) {
       // No commit waits, so a slow disk may take until it counts as hung.
-      progressNanos = Math.min(environment.getNanoTime(), startNanos + Timing.SETTLING_TIME_NANOS);
+      postponeTimeout(MAX_REPLY_WAIT_NANOS);
     }
   }
 
