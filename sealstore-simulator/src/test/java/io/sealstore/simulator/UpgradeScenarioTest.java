@@ -11,12 +11,14 @@ import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -324,6 +326,35 @@ class UpgradeScenarioTest {
     cluster.pollUntil(() ->
         formerIds.stream()
             .allMatch(id -> cluster.getNode(id).getDirectory().listFiles().contains("owner")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-upgrade-unreadable-state-file.md",
+      withExceptions = CompletionException.class)
+  void servesDespiteUnreadableStateFileAtFirstStart() throws IOException {
+    upgradeWithUnreadableStateFile();
+
+    assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void servesAfterOperatorHasDeletedUnreadableStateFile() throws IOException {
+    upgradeWithUnreadableStateFile().deleteFile("storage.state");
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+  }
+
+  private SimulatedDirectory upgradeWithUnreadableStateFile() throws IOException {
+    runCurrentLog();
+    cluster.convertToVersion2();
+    SimulatedNode node = cluster.getNode("storage-0");
+    node.getDirectory().makeFileUnreadable("storage.state");
+    node.expectFailure(UncheckedIOException.class);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+    return node.getDirectory();
   }
 
   @Test
