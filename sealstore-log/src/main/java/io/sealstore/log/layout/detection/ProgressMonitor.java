@@ -103,6 +103,12 @@ public final class ProgressMonitor {
         && getStallNanos(progressNanos) >= settings.silenceTimeoutNanos();
   }
 
+  /** Returns whether busy disks have explained the stall within the silence timeout. */
+  public boolean isAwaitingDisks() {
+    return explainedNanos > diskWaitStartNanos
+        && clock.getNanoTime() - explainedNanos < settings.silenceTimeoutNanos();
+  }
+
   /** Returns the stalled gateways that have sent their clients to others. */
   public List<String> listUnavailableGatewayIds() {
     return stalledGatewayIds.stream()

@@ -76,7 +76,7 @@ public final class StatusReporter {
       addServingOutages(problems);
       addIncompleteRestore(problems);
       if (problems.isEmpty() && progress.isOutage()) {
-        problems.add(describeInterruption(layout, "no gateway completes requests"));
+        problems.add(describeStall(layout));
       }
       isAvailable = problems.isEmpty();
       List<Problem> redundancyProblems = redundancy.listProblems(isRefused);
@@ -168,6 +168,19 @@ public final class StatusReporter {
     return isEveryStripeFollowing
         ? Optional.empty()
         : Optional.of("too few replicas hear the sequencer");
+  }
+
+  private Problem describeStall(Layout layout) {
+    if (!progress.isAwaitingDisks()) {
+      return describeInterruption(layout, "no gateway completes requests");
+    }
+    List<String> busyIds =
+        selectLiveNodeIds(Role.STORAGE, health -> health.isDiskBusy() || health.isDiskSlow());
+    return new Problem(
+        "Commits wait for the disks of "
+            + (busyIds.isEmpty() ? "the replicas" : "nodes=" + busyIds)
+            + ".",
+        "Repair these disks, and start the storage nodes that are down, or a spare one.");
   }
 
   private Problem describeInterruption(Layout layout, String reason) {
