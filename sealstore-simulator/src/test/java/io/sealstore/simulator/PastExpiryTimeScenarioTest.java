@@ -12,6 +12,7 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -25,6 +26,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record that is written with a past expiry time counts as expiring at its commit. */
 class PastExpiryTimeScenarioTest {
@@ -111,6 +114,76 @@ class PastExpiryTimeScenarioTest {
 
       assertThat(disagreeing.waitForResult(read).value()).isEmpty();
     }
+  }
+
+  @Test
+  void expiresRecordThatIsRewrittenWithItsExpiryTimeWhileFirstReaderIsDown() {
+    cluster.getNode("reader-0").kill();
+    Instant expiryTime = getTime().plusSeconds(2);
+    commitWrites(writes -> writes.put(PRESALE, new byte[1], expiryTime));
+
+    for (boolean isPresent = true; isPresent; cluster.runFor(Duration.ofMillis(200))) {
+      assertThat(getTime()).isBefore(expiryTime.plusSeconds(1).plus(MAX_LATENESS));
+      var update =
+          client.runTransaction(transaction ->
+              transaction
+                  .get(PRESALE)
+                  .thenApply(value -> {
+                    value.ifPresent(_ -> transaction.put(PRESALE, new byte[1], expiryTime));
+                    return value.isPresent();
+                  }));
+      isPresent = cluster.waitForResult(update).value();
+    }
+  }
+
+  /** Each key exists again before the sweep that has deleted it ends. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void scansTableWhileFewKeysAreRewrittenWithPastExpiryTime(int keyCount) {
+    startWriter(
+        cluster,
+        (writes, key) ->
+            writes.put(
+                Key.of("presale", "p" + Math.floorMod(key.getHash(), keyCount)),
+                new byte[1],
+                Instant.ofEpochMilli(1)));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    for (int count = 0; count < 5; count++) {
+      var scan = startTableScan(client, new ArrayList<>());
+      cluster.runFor(Duration.ofSeconds(3));
+      assertThat(scan).isCompleted();
+    }
+  }
+
+  /** The readers replay the hold before they have read the corrected clocks. */
+  @Test
+  void expiresHoldOnTimeAfterClocksAreSetBack() {
+    setLayoutClockErrors(Duration.ofSeconds(50));
+    cluster.runFor(Duration.ofSeconds(1));
+    commitWrites(writes -> writes.put(TICKET, new byte[1]));
+    cluster.runFor(Duration.ofSeconds(1));
+    MessageRule readings =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof ClockReply && sent.receiverId().startsWith("reader"));
+    setLayoutClockErrors(Duration.ZERO);
+    cluster.runFor(Duration.ofMillis(300));
+    commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(2)));
+    cluster.runFor(Duration.ofMillis(10));
+    readings.dropMessages();
+
+    cluster.runFor(Duration.ofMillis(1900));
+    assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(PRESALE))).value())
+        .isPresent();
+    cluster.runFor(MAX_LATENESS);
+    assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(PRESALE))).value())
+        .isEmpty();
+  }
+
+  private void setLayoutClockErrors(Duration error) {
+    cluster.getNodes(Role.LAYOUT).forEach(node -> node.getHost().setWallClockError(error));
   }
 
   /** The last log time is long past when the record arrives, so it is overdue at once. */

@@ -119,7 +119,7 @@ final class ExpirySweeper {
             .getCounter("reader_expired_records", "Records that this reader's sweeps deleted");
     this.clientId = environment.getRandom().nextLong();
     this.gateway = new SweepGateway(context, shard.index());
-    this.reservedSweeps = new ReservedSweeps(environment, gateway, expiredCounter);
+    this.reservedSweeps = new ReservedSweeps(environment, clock, gateway, expiredCounter);
     this.replayTime = new ReplayTimeBound(context);
     environment.addMessageHandler(
         CommitReply.class, (_, reply) -> handleReply(reply.requestId(), reply.outcome()));
@@ -222,7 +222,7 @@ final class ExpirySweeper {
   private boolean startRound(ShardState state) {
     RecordStore store = state.getStore();
     long passedMillis = clock.getPassedMillis();
-    store.setMinDueMillis(Math.min(passedMillis, replayTime.advanceBound(state, passedMillis)));
+    store.setMinDueMillis(replayTime.advanceBound(state, passedMillis), passedMillis);
     // During a pause of the sweep, only the records that reads wait for are due.
     boolean isPaused = environment.getNanoTime() < resumeNanos;
     long nowMillis =
@@ -231,7 +231,7 @@ final class ExpirySweeper {
         store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
     records
         .entrySet()
-        .removeIf(record -> reservedSweeps.tryAddRecord(record.getKey(), record.getValue()));
+        .removeIf(record -> reservedSweeps.tryAddRecord(store, record.getKey(), record.getValue()));
     List<Key> keys = new ArrayList<>(records.keySet());
     // These stay in the expiry queue.
     Set<Key> queuedKeys = new HashSet<>();
@@ -239,8 +239,7 @@ final class ExpirySweeper {
       if (store.hasExpired(key, passedMillis)
           && !records.containsKey(key)
           && !isInOpenRound(key)
-          && !reservedSweeps.containsRecord(key)
-          && !reservedSweeps.tryAddRecord(key, passedMillis)) {
+          && !reservedSweeps.tryAddRecord(store, key, passedMillis)) {
         keys.add(key);
         queuedKeys.add(key);
       }
@@ -314,6 +313,12 @@ final class ExpirySweeper {
       pauseSweep(Timing.RETRY_INTERVAL_NANOS);
     } else if (outcome.verdict() == Verdict.COMMITTED) {
       expiredCounter.add(transaction.keys().size());
+      // A record that exists when the round ends is a new one, which was not due before.
+      transaction
+          .keys()
+          .forEach(key ->
+              round.records.computeIfPresent(
+                  key, (_, dueMillis) -> Math.max(dueMillis, clock.getPassedMillis())));
       round.lastCommitPosition = Math.max(round.lastCommitPosition, outcome.position());
     } else {
       separateCause(transaction, outcome.causeHash());

@@ -19,12 +19,14 @@ import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.store.RecordStore;
+import io.sealstore.transaction.time.ClusterClock;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the expired records of contended partitions, each partition on its own and with a
@@ -61,6 +63,7 @@ final class ReservedSweeps {
   }
 
   private final Environment environment;
+  private final ClusterClock clock;
   private final SweepGateway gateway;
   private final Metrics.Counter expiredCounter;
   private final long clientId;
@@ -68,8 +71,13 @@ final class ReservedSweeps {
   private final Map<Long, Partition> partitionsByRequestId = new HashMap<>();
   private long sequence;
 
-  ReservedSweeps(Environment environment, SweepGateway gateway, Metrics.Counter expiredCounter) {
+  ReservedSweeps(
+      Environment environment,
+      ClusterClock clock,
+      SweepGateway gateway,
+      Metrics.Counter expiredCounter) {
     this.environment = environment;
+    this.clock = clock;
     this.gateway = gateway;
     this.expiredCounter = expiredCounter;
     this.clientId = environment.getRandom().nextLong();
@@ -91,7 +99,13 @@ final class ReservedSweeps {
   }
 
   /** Takes over a record that has left the expiry queue, if its partition is contended. */
-  boolean tryAddRecord(Key key, long dueMillis) {
+  boolean tryAddRecord(RecordStore store, Key key, long dueMillis) {
+    Long earlierMillis = findDueMillis(key);
+    return (earlierMillis != null && store.hasExpired(key, earlierMillis))
+        || tryPutRecord(key, dueMillis);
+  }
+
+  private boolean tryPutRecord(Key key, long dueMillis) {
     Partition partition =
         partitionsByHash.isEmpty() ? null : partitionsByHash.get(key.getPartitionHash());
     if (partition == null || partition.records.size() >= MAX_KEY_COUNT) {
@@ -106,12 +120,12 @@ final class ReservedSweeps {
 
   /** As {@link #tryAddRecord}, for a due time that may be stale and so must replace none. */
   boolean tryAddAbsentRecord(Key key, long dueMillis) {
-    return !containsRecord(key) && tryAddRecord(key, dueMillis);
+    return findDueMillis(key) == null && tryPutRecord(key, dueMillis);
   }
 
-  boolean containsRecord(Key key) {
+  private @Nullable Long findDueMillis(Key key) {
     Partition partition = partitionsByHash.get(key.getPartitionHash());
-    return partition != null && partition.records.containsKey(key);
+    return partition == null ? null : partition.records.get(key);
   }
 
   Stream<TableExpiry> streamExpiries() {
@@ -193,11 +207,19 @@ final class ReservedSweeps {
   }
 
   /** A record that was rewritten with a later expiry time has a new element in the expiry queue. */
-  private static void removeChangedRecords(Partition partition, RecordStore store) {
+  private void removeChangedRecords(Partition partition, RecordStore store) {
     partition
         .records
         .entrySet()
-        .removeIf(record -> !store.hasExpired(record.getKey(), record.getValue()));
+        .removeIf(record -> {
+          if (store.hasExpired(
+              record.getKey(), Math.min(record.getValue(), clock.getPassedMillis()))) {
+            return false;
+          }
+          // If the clocks were set back, an unchanged record is no longer due.
+          store.requeueExpiry(record.getKey(), record.getValue());
+          return true;
+        });
   }
 
   private void releaseReservation(Partition partition) {
@@ -228,6 +250,10 @@ final class ReservedSweeps {
     Outcome outcome = reply.outcome();
     if (outcome.verdict() == Verdict.COMMITTED) {
       expiredCounter.add(partition.claimedKeys.size());
+      // A record that exists after this commit is a new one, which was not due before.
+      partition.claimedKeys.forEach(key ->
+          partition.records.computeIfPresent(
+              key, (_, dueMillis) -> Math.max(dueMillis, clock.getPassedMillis())));
     }
     // The next claim waits for the readers of the key that caused a conflict.
     for (Key key : partition.claimedKeys) {

@@ -11,6 +11,9 @@ import java.util.Map;
  * earlier expiry time, so an element also has a hash of its version, and its {@link Parity}, in
  * bits of the locator that the index ignores.
  *
+ * <p>An element whose time has passed stands for later versions too, if they expire by then.
+ * Otherwise each rewrite of an expired record would postpone its delete.
+ *
  * <pre>
  * element = i64 dueMillis, i64 locator
  * </pre>
@@ -37,6 +40,7 @@ final class ExpiryQueue {
   private long elementCount;
   private long recordCount;
   private long examinedIndex;
+  private long minDueMillis;
 
   ExpiryQueue(SlabAllocator allocator, RecordIndex index) {
     this.allocator = allocator;
@@ -49,13 +53,39 @@ final class ExpiryQueue {
   }
 
   /** Notes the write of {@code version}. Either expiry time may be {@code NO_EXPIRY}. */
-  void updateExpiry(KeySlice key, long version, long oldMillis, long newMillis, long minDueMillis) {
+  void updateExpiry(KeySlice key, long version, long oldMillis, long newMillis) {
     recordCount -= oldMillis != Mutation.NO_EXPIRY ? 1 : 0;
     if (newMillis != Mutation.NO_EXPIRY) {
       recordCount++;
       addElement(Math.max(newMillis, minDueMillis), key, version);
       removeStaleElements(EXAMINED_COUNT_PER_INSERTION);
     }
+  }
+
+  void setMinDueMillis(long minDueMillis) {
+    this.minDueMillis = minDueMillis;
+  }
+
+  /** Lowers the due times through {@code maxMillis} to {@code timeMillis}, or the expiry time. */
+  void lowerDueTimes(long timeMillis, long maxMillis) {
+    lowerDueTimes(/* elementIndex= */ 0, timeMillis, maxMillis);
+  }
+
+  /** A lowered element moves only towards the root, among those that were already visited. */
+  private void lowerDueTimes(long elementIndex, long timeMillis, long maxMillis) {
+    if (elementIndex >= elementCount || getMillis(elementIndex) > maxMillis) {
+      return;
+    }
+    if (getMillis(elementIndex) > timeMillis) {
+      findRecords(elementIndex);
+      long dueMillis = timeMillis;
+      for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
+        dueMillis = Math.max(dueMillis, Records.getExpiryMillis(matches.values[matchIndex]));
+      }
+      placeElement(elementIndex, dueMillis, getLocator(elementIndex));
+    }
+    lowerDueTimes(2 * elementIndex + 1, timeMillis, maxMillis);
+    lowerDueTimes(2 * elementIndex + 2, timeMillis, maxMillis);
   }
 
   /** Drops a bounded number of stale elements, and returns whether another call may drop more. */
@@ -70,7 +100,7 @@ final class ExpiryQueue {
     findRecords(0);
     for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
       RecordChecksums.verifyHeader(matches.values[matchIndex]);
-      records.put(
+      records.putIfAbsent(
           Key.wrapEncoded(Records.copyEncodedKey(matches.values[matchIndex])), getMillis(0));
     }
     removeElement(0);
@@ -120,6 +150,9 @@ final class ExpiryQueue {
     long locator = getLocator(elementIndex);
     matches.size = 0;
     index.collectExpiringRecords(locator, getMillis(elementIndex), matches);
+    if (getMillis(elementIndex) <= minDueMillis) {
+      return;
+    }
     int matchCount = 0;
     for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
       long record = matches.values[matchIndex];

@@ -264,10 +264,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   /**
    * A record's <i>due time</i> is its expiry time, or the {@code minDueMillis} at its write if that
    * is later. Otherwise a table would always have overdue records while clients write past times.
+   * No time stays raised above {@code passedMillis}, even if the clocks were set back.
    */
-  public void setMinDueMillis(long minDueMillis) {
+  public void setMinDueMillis(long minDueMillis, long passedMillis) {
     flushWrites();
-    expiries.setMinDueMillis(minDueMillis);
+    expiries.setMinDueMillis(minDueMillis, passedMillis);
   }
 
   /** Returns lower bounds of the times that {@link #takeExpiredRecords} can return. */
@@ -298,7 +299,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     flushWrites();
     long record = index.findRecord(readKey.wrapKey(key));
     if (record != NULL && Records.hasExpired(record, dueMillis)) {
-      expiries.getQueue(readKey).addElement(dueMillis, readKey, Records.getVersion(record));
+      expiries.requeueRecord(readKey, record, dueMillis);
     }
   }
 

@@ -22,6 +22,9 @@ final class TableExpiryQueues {
   private long recordCount;
   private long minDueMillis;
 
+  /** No due time that exceeds its record's expiry time is above this. */
+  private long maxRaisedMillis;
+
   TableExpiryQueues(SlabAllocator allocator, RecordIndex index) {
     this.allocator = allocator;
     this.index = index;
@@ -32,8 +35,20 @@ final class TableExpiryQueues {
     return recordCount;
   }
 
-  void setMinDueMillis(long minDueMillis) {
-    this.minDueMillis = minDueMillis;
+  void setMinDueMillis(long minDueMillis, long passedMillis) {
+    if (passedMillis < maxRaisedMillis) {
+      queuesByGroup.values().forEach(queue -> queue.lowerDueTimes(passedMillis, maxRaisedMillis));
+      maxRaisedMillis = passedMillis;
+    }
+    this.minDueMillis = Math.min(minDueMillis, passedMillis);
+    maxRaisedMillis = Math.max(maxRaisedMillis, this.minDueMillis);
+    queuesByGroup.values().forEach(queue -> queue.setMinDueMillis(this.minDueMillis));
+  }
+
+  /** Adds an element for a record that was taken at {@code dueMillis}. */
+  void requeueRecord(KeySlice key, long record, long dueMillis) {
+    long timeMillis = Math.max(Records.getExpiryMillis(record), Math.min(dueMillis, minDueMillis));
+    getQueue(key).addElement(timeMillis, key, Records.getVersion(record));
   }
 
   /** See {@link ExpiryQueue#updateExpiry}. */
@@ -41,16 +56,17 @@ final class TableExpiryQueues {
     if (oldMillis != Mutation.NO_EXPIRY || newMillis != Mutation.NO_EXPIRY) {
       ExpiryQueue queue = getQueue(key);
       recordCount -= queue.getRecordCount();
-      queue.updateExpiry(key, version, oldMillis, newMillis, minDueMillis);
+      queue.updateExpiry(key, version, oldMillis, newMillis);
       recordCount += queue.getRecordCount();
     }
   }
 
-  ExpiryQueue getQueue(KeySlice key) {
+  private ExpiryQueue getQueue(KeySlice key) {
     int group = TableExpiry.getTableGroup(key.bytes, key.prefixOffset);
     ExpiryQueue queue = queuesByGroup.get(group);
     if (queue == null) {
       queue = new ExpiryQueue(allocator, index);
+      queue.setMinDueMillis(minDueMillis);
       queuesByGroup.put(group, queue);
     }
     return queue;

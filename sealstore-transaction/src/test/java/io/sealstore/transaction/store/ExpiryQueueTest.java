@@ -56,9 +56,9 @@ class ExpiryQueueTest {
     Key earlierKey = Key.of("hold", "earlier");
     Key laterKey = Key.of("hold", "later");
     putRecord(earlierKey, 10);
-    store.setMinDueMillis(100);
+    store.setMinDueMillis(100, 100);
     putRecord(laterKey, 1);
-    store.setMinDueMillis(200);
+    store.setMinDueMillis(200, 200);
 
     assertThat(store.takeExpiredRecords(99, 10)).isEqualTo(Map.of(earlierKey, 10L));
     store.takeExpiredRecords(100, 10).forEach(store::requeueExpiry);
@@ -68,6 +68,34 @@ class ExpiryQueueTest {
     store.requeueExpiry(laterKey, 100);
     assertThat(store.takeExpiredRecords(299, 10)).isEmpty();
     assertThat(store.takeExpiredRecords(300, 10)).isEqualTo(Map.of(laterKey, 300L));
+  }
+
+  /** The clock moves both ways, and expired records are rewritten, deleted and requeued. */
+  @Test
+  void returnsExactlyTheExpiredRecordsWhateverTheirDueTimes() {
+    long nowMillis = 10_000;
+    for (int step = 0; step < 5000; step++) {
+      nowMillis += random.nextInt(50) == 0 ? -random.nextInt(200) : random.nextInt(10);
+      store.setMinDueMillis(random.nextInt(10) == 0 ? 0 : nowMillis - random.nextInt(5), nowMillis);
+      for (int count = 0; count < 10; count++) {
+        Key key = Key.of("hold", "p" + random.nextInt(300));
+        if (random.nextInt(4) == 0) {
+          deleteRecord(key);
+        } else {
+          putRecord(key, nowMillis + random.nextInt(-200, 200));
+        }
+      }
+      if (random.nextInt(10) == 0) {
+        long limitMillis = nowMillis;
+        Map<Key, Long> expected = new HashMap<>(expiryTimes);
+        expected.values().removeIf(expiryMillis -> expiryMillis > limitMillis);
+        Map<Key, Long> due = store.takeExpiredRecords(nowMillis, Integer.MAX_VALUE);
+
+        assertThat(due.keySet()).isEqualTo(expected.keySet());
+        due.keySet().stream().filter(_ -> random.nextBoolean()).forEach(this::deleteRecord);
+        due.forEach(store::requeueExpiry);
+      }
+    }
   }
 
   @Test
