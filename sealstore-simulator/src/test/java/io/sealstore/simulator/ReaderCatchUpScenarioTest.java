@@ -2,10 +2,12 @@ package io.sealstore.simulator;
 
 import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
@@ -183,6 +185,50 @@ class ReaderCatchUpScenarioTest {
     cluster.runFor(Duration.ofSeconds(20));
 
     assertThat(scan).isCompleted();
+  }
+
+  /** Other commits keep the comparison's snapshot recent, so the gateway does not check it. */
+  @Test
+  void sellsNothingOnUnchangedRangeWithOverdueHold() {
+    commitWrites(
+        writes -> writes.put(HOLD.withSortKey(new byte[1]), new byte[1], Duration.ofSeconds(1)));
+    var section = ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey());
+    Position position =
+        cluster.waitForResult(client.runReadOnly(view -> view.scan(section))).position();
+    cluster.runFor(Duration.ofSeconds(5));
+    commitWrites(writes -> writes.delete(TICKET));
+
+    var purchase =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            List.of(Precondition.ofUnchangedRange(section, position)),
+            writes -> writes.put(TICKET, new byte[1]));
+    cluster.runFor(Duration.ofMillis(500));
+    sweeps.releaseMessages();
+
+    assertThatThrownBy(() -> cluster.waitForResult(purchase))
+        .hasMessageContaining("CONDITION_FAILED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsNoEmptyRangeOnOverdueHold(boolean hasTwoShards) {
+    commitWrites(
+        writes -> writes.put(HOLD.withSortKey(new byte[1]), new byte[1], Duration.ofSeconds(1)));
+    cluster.runFor(Duration.ofSeconds(5));
+    var isFree =
+        Precondition.ofEmptyRange(ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey()));
+
+    var purchase =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            hasTwoShards ? List.of(isFree, Precondition.ofAbsence(TICKET)) : List.of(isFree),
+            writes -> writes.put(TICKET, new byte[1]));
+    cluster.runFor(Duration.ofMillis(500));
+    sweeps.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(purchase).isCompleted();
   }
 
   /** The purchase has read the hold in time, from a reader that has failed since. */

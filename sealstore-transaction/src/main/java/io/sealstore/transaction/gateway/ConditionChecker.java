@@ -79,6 +79,7 @@ final class ConditionChecker {
 
     private ReadBarrier.@Nullable Waiter barrierWaiter;
     private int conflictCount;
+    private boolean hasRepeatedAfterExpiry;
 
     Check(ClientCall call, CommitRequest request) {
       this.call = call;
@@ -165,6 +166,11 @@ final class ConditionChecker {
       } else if (comparison.snapshot() < freshPosition) {
         staleMismatchCount.increment();
         compareConditions(Mode.AT_LEAST, 0);
+      } else if (!hasRepeatedAfterExpiry
+          && batcher.overdueGuard.hasOverdueRecord(comparison.mismatches())) {
+        // A split comparison waits for the delete, but answers at the snapshot before it.
+        hasRepeatedAfterExpiry = true;
+        compareConditions(Mode.FRESH, 0);
       } else if (loggedConflict != null) {
         sendMismatches(comparison, loggedConflict, /* isFromLog= */ true);
       } else if (request.isResubmission()) {

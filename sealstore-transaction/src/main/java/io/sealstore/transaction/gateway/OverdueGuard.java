@@ -15,6 +15,7 @@ import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -131,6 +132,10 @@ final class OverdueGuard {
             call.sendReply(reply);
           }
         });
+  }
+
+  boolean hasOverdueRecord(List<Mismatch> mismatches) {
+    return hasExpired(mismatches, mismatch -> mismatch.record().expiryMillis(), getOverdueMillis());
   }
 
   private static <T> boolean hasExpired(

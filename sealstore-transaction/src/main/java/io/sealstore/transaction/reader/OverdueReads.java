@@ -1,5 +1,7 @@
 package io.sealstore.transaction.reader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.Key;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.message.ClientMessage;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Withholds the replies that depend on an overdue record. A transaction would commit on it, because
@@ -121,7 +124,11 @@ final class OverdueReads {
     Key expiringKey = query.refresh() == null ? null : query.refresh().getFirstExpiringKey();
     return switch (query.request()) {
       case ReadRequest read -> read.keys();
-      case CompareQuery compare -> compare.conditions().stream().map(Condition::key).toList();
+      case CompareQuery compare ->
+          Stream.concat(
+                  compare.conditions().stream().map(Condition::key),
+                  Stream.ofNullable(requireNonNull(query.comparison()).getFirstExpiringKey()))
+              .toList();
       case ScanRequest scan when reply instanceof ScanReply page ->
           page.rows().stream().map(row -> scan.partition().withSortKey(row.sortKey())).toList();
       case ValidateRequest _

@@ -2,8 +2,10 @@ package io.sealstore.transaction.store;
 
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ public final class ConditionCheck {
 
   private final List<Condition> conditions;
   private final List<Mismatch> mismatches = new ArrayList<>();
+  private final FirstExpiringRecord firstExpiring = new FirstExpiringRecord();
   private long snapshot = NO_SNAPSHOT;
   private int conditionIndex;
   private int remainingValueBytes = Mismatch.MAX_VALUE_BYTES;
@@ -38,11 +41,17 @@ public final class ConditionCheck {
     return snapshot;
   }
 
+  /** Returns the live record that expires first among those compared in ranges, if any. */
+  public @Nullable Key getFirstExpiringKey() {
+    return firstExpiring.getKey();
+  }
+
   /**
    * After the last call of {@link #compareConditions}, allows another comparison at any snapshot.
    */
   public void resetProgress() {
     mismatches.clear();
+    firstExpiring.clearRecord();
     snapshot = NO_SNAPSHOT;
     conditionIndex = 0;
     remainingValueBytes = Mismatch.MAX_VALUE_BYTES;
@@ -173,13 +182,16 @@ public final class ConditionCheck {
   private boolean compareRangeRecord(RecordStore store, Condition condition, long record) {
     KeySlice key = new KeySlice().wrapRecord(record);
     long write = store.getUndoLog().findLastWrite(record, key, snapshot);
+    firstExpiring.trackRecord(record);
     boolean isMatch =
         write == NULL
             || (condition.kind() == Condition.Kind.EMPTY_RANGE
                 ? Records.isTombstone(write)
                 : Records.getVersion(write) <= condition.version());
     if (!isMatch) {
-      var version = new VersionedValue(Records.getVersion(write), KeySlice.NO_BYTES);
+      long expiryMillis =
+          Records.isTombstone(write) ? Mutation.NO_EXPIRY : Records.getExpiryMillis(write);
+      var version = new VersionedValue(Records.getVersion(write), KeySlice.NO_BYTES, expiryMillis);
       mismatches.add(new Mismatch(conditionIndex, version, false));
     }
     return isMatch;

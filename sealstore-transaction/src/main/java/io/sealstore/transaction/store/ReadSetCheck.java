@@ -22,8 +22,7 @@ public final class ReadSetCheck {
   private final long snapshot;
   private final ReadSet reads;
   private final boolean tracksExpiry;
-  private @Nullable Key firstExpiringKey;
-  private long firstExpiryMillis = Long.MAX_VALUE;
+  private final FirstExpiringRecord firstExpiring = new FirstExpiringRecord();
   private int keyIndex;
   private int rangeIndex;
 
@@ -44,7 +43,7 @@ public final class ReadSetCheck {
 
   /** With {@code tracksExpiry}, returns the checked live record that expires first, if any. */
   public @Nullable Key getFirstExpiringKey() {
-    return firstExpiringKey;
+    return firstExpiring.getKey();
   }
 
   /**
@@ -125,12 +124,8 @@ public final class ReadSetCheck {
   }
 
   private void trackRecord(long record) {
-    if (tracksExpiry
-        && Records.hasExpiry(record)
-        && !Records.isTombstone(record)
-        && Records.getExpiryMillis(record) < firstExpiryMillis) {
-      firstExpiryMillis = Records.getExpiryMillis(record);
-      firstExpiringKey = Key.wrapEncoded(Records.copyEncodedKey(record));
+    if (tracksExpiry) {
+      firstExpiring.trackRecord(record);
     }
   }
 
