@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A failed member is replaced, and a working one is never removed without a replacement. */
 class MembershipScenarioTest {
@@ -139,12 +141,14 @@ class MembershipScenarioTest {
 
     commitWithLongTimeout("after");
     // After the failover, each of the three replicas is left out at most once.
-    assertThat(cluster.getLayout().epoch()).isLessThanOrEqualTo(5);
+    assertThat(cluster.getLayout().epoch() <= 5).as("layout=%s", cluster.getLayout()).isTrue();
   }
 
-  /** A task takes up to 12 s. One seed can pass by chance. */
+  /** A task takes up to 12 s. One seed can pass by chance, and no oracle may fail. */
   @Test
-  @ExpectedToFail("journal/bug-slow-disks-repeat-epoch-changes.md")
+  @ExpectedToFail(
+      value = "journal/bug-slow-disks-repeat-epoch-changes.md",
+      withExceptions = {CompletionException.class, AssertionFailedError.class})
   void commitsBeforeAndAfterFailoverWhileAllDisksHangAtTimes() {
     for (int seed = 1; seed <= 20; seed++) {
       var _ = startLoadOnSlowDisks(seed, HANGING_LATENCY_MILLIS);

@@ -77,6 +77,26 @@ class SlowLayoutDiskScenarioTest {
     assertThat(cluster.getLayout().hasNode("storage-3")).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, layout-4", "true, layout-3"})
+  void addsSlowSpareServerOnlyWithoutFastOne(boolean areBothSlow, String expectedId) {
+    try (var ownCluster =
+        SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, /* spareCount= */ 2))) {
+      ownCluster.runFor(Duration.ofSeconds(1));
+      setWriteDuration(ownCluster.getNode("layout-3"), WRITE_MILLIS);
+      if (areBothSlow) {
+        setWriteDuration(ownCluster.getNode("layout-4"), WRITE_MILLIS);
+      }
+
+      ownCluster.getNode("layout-1").kill();
+      ownCluster.runFor(Duration.ofSeconds(40));
+
+      assertThat(ownCluster.getLayout().layoutServers().getNodeIds())
+          .containsExactlyInAnyOrder("layout-0", "layout-2", expectedId);
+      assertThat(ownCluster.getLayout().epoch()).isEqualTo(2);
+    }
+  }
+
   private static void setWriteDuration(SimulatedNode node, long writeMillis) {
     node.setDiskTaskDuration(Duration.ofMillis(writeMillis));
   }

@@ -13,6 +13,7 @@ import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
@@ -191,9 +192,23 @@ final class Reconfiguration {
   private boolean isVoteAwaitingDisk() {
     return switch (phase) {
       case PREPARING, ACCEPTING -> plannedMembers.hasBusyVoter(layout.layoutServers().getNodeIds());
-      case PROBING -> plannedMembers.hasBusyVoter(plannedMembers.getLayoutServerIds());
+      case PROBING ->
+          plannedMembers.hasBusyVoter(plannedMembers.getLayoutServerIds()) && !hasFasterSpares();
       case SEALING, COPYING, FINISHED, ABORTED -> false;
     };
+  }
+
+  /** The timeout quarantines a slow spare, so that one that has promised can join instead. */
+  private boolean hasFasterSpares() {
+    List<String> plannedIds = plannedMembers.getLayoutServerIds();
+    Group servers = layout.layoutServers();
+    return !plannedMembers.hasBusyVoter(plannedIds.stream().filter(servers::hasNode).toList())
+        && planner
+            .placeMembers(
+                plan.urgency(),
+                (role, member) -> role != Role.LAYOUT || proposer.hasPromised(member))
+            .filter(next -> next.layoutServers().members().size() >= plannedIds.size())
+            .isPresent();
   }
 
   /** After a timeout, the change would continue as an outage, which leaves out slow members. */
