@@ -4,13 +4,14 @@
 
 [Benchmarks](../docs/benchmarks.md#14-cpus) has the runs of `onsale` beside 0.2.0, three each, alternately. Every audit passed, and no run had a refusal.
 
-- The median latency at 100,000 visits/s grew from 2.3 to 3.1 ms. The second fsync of each group is the likely cause; no fix was measured alone.
-- The closed loop's median fell from 231,000 to 210,000 commits/s. The ranges overlap, and the host disturbed one run of 0.2.0, so the figure is rough.
-- At the same rate of visits, 0.3.0 counts 5% fewer commits in every undisturbed run. No work is lost: the slower commits end more visits to hot seats in a decline or a conflict. In one
+- The median latency at 100,000 visits/s grew from 2.4 to 3.4 ms. The second fsync of each group is the likely cause; no fix was measured alone.
+- The closed loop's median fell from 250,000 to 205,000 commits/s, and the ranges do not overlap. Gateways, readers and storage nodes each use 2 to 3 us more per commit.
+  After the first fixes (`5288b522`), noisier runs had shown 231,000 against 210,000, and 3.1 ms.
+- At the same rate of visits, 0.3.0 counts 6 to 7% fewer commits. No work is lost: the slower commits end more visits to hot seats in a decline or a conflict. In one
   pair of runs at 20,000 visits/s, commits fell by 605 a second, 479 of them hot ones, declines and conflicts rose by 505, and both audits passed.
 - The runs on many machines were not repeated, so 250,000 commits/s with 40M records is not shown for 0.3.0.
 
-These costs were not measured:
+These costs were not measured alone:
 
 | Fix | Cost |
 |---|---|
@@ -29,7 +30,7 @@ These costs were not measured:
 | Long attempts no longer starve | Writers wait for a long attempt that they used to abort: 2.5 s instead of under 40 ms in `long-attempts`. [Other waits](bug-reservation-limits.md) are still held to 40 ms |
 | Log identity | A node with a former cluster's disk and no layout idles until all but F layout nodes have answered |
 
-Later fixes, which those runs do not include, cost the following:
+Later fixes cost the following:
 
 - Parity in the indexes and replay tables made replay 0 to 23% slower in three noisy pairs of runs, and needs an estimated 25 MB of heap.
 - While long attempts get their turns, the other writers of their hot key commit far less: 1,892 instead of 21,129 times in one run of 65 s.
