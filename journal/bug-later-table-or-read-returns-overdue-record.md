@@ -16,3 +16,4 @@ Repeating for any overdue record would starve while deletes stay late. Delaying 
 **Cost.** Fields in three messages of wire format 3. While full disks refuse deletes, a function whose later read meets an overdue record runs twice.
 
 **Tests.** In `ReaderCatchUpScenarioTest`: `returnsNoOverdueHoldInSecondTableOfScan`, `returnsNoOverdueHoldToSecondReadOfTransaction` and `finishesTransactionOfTwoReadsWhileHoldsKeepBecomingOverdue`.
+`returnsNoOverdueHoldToSecondReadOfSingleAttempt` is expected to fail.

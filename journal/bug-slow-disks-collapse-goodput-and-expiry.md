@@ -20,6 +20,6 @@ Successful puts in 21 s, from one run each on a busy machine; the first two colu
 No commit was unknown, and the hold expired in each. The reproductions of the earlier collapse and of the large commits' livelock still pass.
 
 **What remains.** A gateway admits by bytes, and its queue is first in, first out. On disks of 1 MB/s with 20 MB of puts in flight, 28 succeeded, 172 were unknown and nothing expired; 0.2.0 committed none.
-With 5 MB all succeeded. Letting sweeps go first was not built, because their repeats would starve the clients in a mass expiry. The simulator has no bandwidth, so no test shows this.
+With 5 MB all succeeded. Letting sweeps go first was not built, because their repeats would starve the clients in a mass expiry. Refusing by the length of the queue was not built either.
 
-**Test.** `SlowDiskLoadScenarioTest`.
+**Test.** `SlowDiskLoadScenarioTest`, in which `leavesNoOutcomeUnknownOnSaturatedDisksWithLongQueue` is expected to fail.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** No overdue hold is returned or sold, although its shard's readers or the snapshot are behind. */
 class ReaderCatchUpScenarioTest {
@@ -134,6 +136,25 @@ class ReaderCatchUpScenarioTest {
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-later-table-or-read-returns-overdue-record.md",
+      withExceptions = AssertionFailedError.class)
+  void returnsNoOverdueHoldToSecondReadOfSingleAttempt() {
+    commitOverdueHold();
+    AsyncTransaction transaction = client.beginTransaction(TransactionOptions.DEFAULT);
+    var isHeld =
+        transaction
+            .get(TICKET)
+            .thenCompose(_ -> transaction.get(HOLD))
+            .thenApply(Optional::isPresent);
+    cluster.runFor(Duration.ofMillis(500));
+
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(isHeld)).isFalse();
+  }
+
   /** Each read meets holds that are overdue by then, but only the first were so at the start. */
   @Test
   void finishesTransactionOfTwoReadsWhileHoldsKeepBecomingOverdue() {
@@ -174,7 +195,9 @@ class ReaderCatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
+  @ExpectedToFail(
+      value = "journal/bug-table-scan-starves-while-deletes-lag.md",
+      withExceptions = AssertionFailedError.class)
   void scansPartitionWhileEachDeleteTakesSixSeconds() {
     startLateExpiry(Duration.ofSeconds(6));
 
@@ -184,7 +207,7 @@ class ReaderCatchUpScenarioTest {
             view -> view.scan(ScanQuery.ofPartition("hold", "section")));
     cluster.runFor(Duration.ofSeconds(20));
 
-    assertThat(scan).isCompleted();
+    assertThat(scan.isDone() && !scan.isCompletedExceptionally()).as("isSuccessful").isTrue();
   }
 
   /** Other commits keep the comparison's snapshot recent, so the gateway does not check it. */

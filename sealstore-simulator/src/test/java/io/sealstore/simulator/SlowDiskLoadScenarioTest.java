@@ -1,21 +1,33 @@
 package io.sealstore.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Disks with a high latency and unused bandwidth serve many bytes in flight. */
 class SlowDiskLoadScenarioTest {
   private static final int WRITER_COUNT = 25;
   private static final byte[] VALUE = new byte[200_000];
+  private static final long NANOS_PER_BYTE = 2000;
   private static final Duration TIME_TO_LIVE = Duration.ofSeconds(20);
 
   @AutoClose
@@ -25,6 +37,7 @@ class SlowDiskLoadScenarioTest {
 
   private int commitCount;
   private int failureCount;
+  private int unknownCount;
 
   @ParameterizedTest
   @ValueSource(ints = {400, 700})
@@ -56,6 +69,56 @@ class SlowDiskLoadScenarioTest {
         .isFalse();
   }
 
+  @Test
+  void leavesNoOutcomeUnknownOnSaturatedDisksWithShortQueue() {
+    assertNoUnknownOutcomeOnSaturatedDisks(/* writerCount= */ 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
+      withExceptions = AssertionFailedError.class)
+  void leavesNoOutcomeUnknownOnSaturatedDisksWithLongQueue() {
+    assertNoUnknownOutcomeOnSaturatedDisks(/* writerCount= */ 60);
+  }
+
+  /**
+   * The simulator's disks have no bandwidth, so each replica receives its writes in order, at 500
+   * KB/s.
+   */
+  private void assertNoUnknownOutcomeOnSaturatedDisks(int writerCount) {
+    var rule = new AtomicReference<MessageRule>();
+    Map<String, Long> endNanosByReplicaId = new HashMap<>();
+    rule.set(
+        cluster
+            .getNetwork()
+            .holdMessages(sent -> {
+              if (!(sent.message() instanceof Write || sent.message() instanceof WriteMarkers)) {
+                return false;
+              }
+              long nowNanos = cluster.getSimulation().getNanoTime();
+              long startNanos =
+                  Math.max(nowNanos, endNanosByReplicaId.getOrDefault(sent.receiverId(), 0L));
+              int sizeBytes = sent.message() instanceof Write write ? write.entry().length : 1;
+              long endNanos = startNanos + sizeBytes * NANOS_PER_BYTE;
+              endNanosByReplicaId.put(sent.receiverId(), endNanos);
+              requireNonNull(rule.get()).setDelay(endNanos - nowNanos);
+              return true;
+            }));
+    SimulatedClient client = cluster.connectClient();
+    for (int index = 0; index < writerCount; index++) {
+      writeRepeatedly(client, Key.of("bulk", "p" + index));
+    }
+    cluster.runFor(Duration.ofSeconds(25));
+    commitCount = 0;
+    unknownCount = 0;
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(unknownCount).isZero();
+    assertThat(commitCount).isPositive();
+  }
+
   private void writeRepeatedly(SimulatedClient client, Key key) {
     var _ =
         client
@@ -65,6 +128,11 @@ class SlowDiskLoadScenarioTest {
             .whenComplete((_, failure) -> {
               commitCount += failure == null ? 1 : 0;
               failureCount += failure == null ? 0 : 1;
+              unknownCount +=
+                  (failure instanceof CompletionException ? failure.getCause() : failure)
+                          instanceof OutcomeUnknownException
+                      ? 1
+                      : 0;
               client
                   .getProcess()
                   .schedule(Duration.ofMillis(300).toNanos(), () -> writeRepeatedly(client, key));
