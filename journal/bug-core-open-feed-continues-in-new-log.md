@@ -16,4 +16,4 @@ without a restore. Starting every log above all earlier ones would end that, but
 An attempt started each log at an offset that follows the calendar, as a restore does, and refused all positions in the gap but 0. It was dropped before any test passed: the simulator's oracle,
 which holds every offset, ran out of memory. It would also have put all positions above 2^53, by which the backup tools recognize a restored log, and which JSON numbers do not hold.
 
-**Tests.** `ChangeFeedPrefetchTest.failsInClusterThatWasCreatedAnew` and the two after it.
+**Tests.** `ChangeFeedPrefetchTest.failsInClusterThatWasCreatedAnew` and the three after it, of which the last is expected to fail.

@@ -14,3 +14,4 @@ Exempting fences in replay would need new state in every checkpoint. Setting the
 **Cost.** Calls with a key wait for that turn, about 3 s at most. If the log is trimmed during the restore's first pass, the feed cannot show that only fences were written, and the restore fails as before.
 
 **Tests.** `beginsWhileRefusedCallsFenceTheirIdempotencyKeys` and `leavesNoGapIfClientDeletesAbsentRecordFirst` in `RestoreFenceTest`.
+`beginsAlthoughTrimFollowsFenceOfIdempotencyKey` is expected to fail: ignoring the trim could overwrite an acknowledged delete of an absent record.

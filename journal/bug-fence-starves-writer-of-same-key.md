@@ -13,7 +13,7 @@ The same mistake, that a fence was treated as a harmless or as a real conflict, 
 - A conditional commit without an id was sent again after each fence, and never queued. It now does.
 - A fence failed the last attempt of a function with a `CONFLICT` that named no key. That attempt now takes a turn, validates the function's own reads, and commits at the new snapshot.
 
-That made a Python call without writes wait for its own turn, with all writers of the hot key, as a later tester found: its fence lacked the `reservationId`. Its validation now ends the turn first
+That made a Python call without writes wait for its own turn, with all writers of the hot key, as a later tester found (python-fence-waits-for-own-turn): its fence lacked the `reservationId`. Its validation now ends the turn first
 (`test_ends_turn_before_fence_of_its_idempotency_key`). I took the waiters, whom that did not dismiss, for a cost in speed. But after a sell-out, 33 to 47 of 60 buyers timed out, one turn after the other
 (python-keyed-sellout-times-out). So the failure of a version that no commit has, as in a validation, now declines the turn (`RepeatScenarioTest.dismissesWaiterUnlessFailedVersionIsOfCommit`).
 

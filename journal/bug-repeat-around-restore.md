@@ -12,7 +12,8 @@ Found by an independent tester (a model) of the clients. [An earlier fix](bug-ou
 
 A new reason for the second case would have broken exhaustive `switch` statements, and `OVERLOADED` is promised never to reach a high priority.
 
-**What remains.** Before the restore's fence, a caller without the first call's id cannot be protected: the cluster is the same as one that will never be restored. The manual says to keep such callers away.
+**What remains.** Before the restore's fence, a caller without the first call's id cannot be protected: the cluster is the same as one that will never be restored. The manual says to keep such callers away, and
+`FormerLogClientScenarioTest.deniesNoFormerCommitToRepeatOfOtherClient` is expected to fail.
 
 **Cost.** During a restore, a call with a key fails only at its timeout. In a cluster that was created anew without a restore, the same client's repeat stays unknown while it is repeated within the key's lifetime.
 

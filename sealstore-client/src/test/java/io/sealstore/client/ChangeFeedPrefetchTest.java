@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a subscriber gets after a break, from a log whose pages have one entry each. */
 class ChangeFeedPrefetchTest {
@@ -93,6 +94,19 @@ class ChangeFeedPrefetchTest {
     logId++;
 
     assertThat(restoredFeed.readPage().resumePosition().getOffset()).isEqualTo(lastOffset);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "idle-client-feed-refuses-valid-position: a position names no log",
+      withExceptions = NotAppliedException.class)
+  void startsAtOtherClientsPositionOfNewLogThatClientHasNotNoticed() {
+    lastOffset = 2;
+    var positionOfNewLog = new Position(Position.getSnapshotAt(1));
+    var newFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, positionOfNewLog, Set.of());
+    logId++;
+
+    assertThat(newFeed.readPage().resumePosition().getOffset()).isEqualTo(lastOffset);
   }
 
   private CompletableFuture<ChangePage> readChanges(Position after) {

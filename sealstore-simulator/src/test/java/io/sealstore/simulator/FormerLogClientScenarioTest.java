@@ -130,6 +130,21 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "repeat-before-restore-not-final: a new log does not show that a restore will follow",
+      withExceptions = AssertionError.class)
+  void deniesNoFormerCommitToRepeatOfOtherClient() {
+    TransactionOptions options = OPTIONS.withIdempotencyKey("payment");
+    cluster.waitForResult(
+        client.commitConditionally(options, List.of(), writes -> writes.put(SEAT, new byte[1])));
+    createLogAnew(0);
+
+    var repeat = cluster.connectClient().getApi().runTransaction(options, tx -> tx.get(SEAT));
+
+    assertThat(catchThrowable(() -> cluster.waitForResult(repeat))).isNotNull();
+  }
+
+  @Test
   void neverCommitsOnReadsOfFormerLog() {
     AsyncTransaction transaction = client.beginTransaction(OPTIONS);
     cluster.waitForResult(transaction.get(SEAT));

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore that does not hold the cluster's fence changes nothing. */
 class RestoreFenceTest {
@@ -103,6 +104,24 @@ class RestoreFenceTest {
       } finally {
         isStopped.set(true);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "fence-aborts-restore", withExceptions = AssertionError.class)
+  @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void beginsAlthoughTrimFollowsFenceOfIdempotencyKey() throws Exception {
+    try (var cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 0);
+        var client = cluster.connectClient()) {
+      Callable<?> fenceAndTrim =
+          () -> {
+            var _ =
+                client.runTransaction(
+                    TransactionOptions.DEFAULT.withIdempotencyKey("payment"), _ -> false);
+            return cluster.runSubcommand("checkpoint");
+          };
+
+      runRestoreAround(cluster, fenceAndTrim).assertSuccess();
     }
   }
 
