@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
-import io.sealstore.http.json.Utf16Reader;
+import io.sealstore.protocol.codec.Utf16Reader;
 import io.sealstore.protocol.transaction.Mutation;
 import java.io.BufferedInputStream;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.sealstore.http.json;
+package io.sealstore.protocol.codec;
 
 import java.io.IOException;
 import java.io.InputStream;
