@@ -8,6 +8,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
+import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
 import java.io.IOException;
@@ -305,11 +306,7 @@ class UpgradeScenarioTest {
   /** The only gateway in use stages at one stripe, so the other has only empty entries. */
   @Test
   void admitsFormerMemberWithEmptyEntriesWhileReplicaIsDown() throws IOException {
-    cluster.close();
-    ClusterSpec spec = ClusterSpec.of(1, /* stripeCount= */ 2, 1, 0);
-    var staging = StagingSettings.ofInterval(Duration.ofMillis(2).toNanos());
-    cluster =
-        new UpgradedCluster(simulation, spec.withSettings(spec.settings().withStaging(staging)));
+    createStagingCluster(/* spareCount= */ 0);
     runCurrentLog();
     List<Group> stripes = cluster.getLayout().stripes();
     List<String> formerIds = stripes.stream().map(stripe -> stripe.getNodeIds().get(0)).toList();
@@ -355,6 +352,42 @@ class UpgradeScenarioTest {
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(SETTLING_DURATION);
     return node.getDirectory();
+  }
+
+  /** The stripe of gateway-1 ends in empty entries, which are equal in both logs. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, RECORD_COUNT})
+  void refusesFormerDiskWhoseLastEntriesAreEmpty(int formerRecordCount) throws IOException {
+    createStagingCluster(/* spareCount= */ 1);
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, formerRecordCount, List.of("gateway-1"));
+    cluster.putRecords(FormerLogs.TABLE, 3 * RECORD_COUNT, List.of("gateway-0"));
+    String nodeId = cluster.getLayout().stripes().get(1).getNodeIds().getFirst();
+    cluster.convertToVersion2();
+    SimulatedDirectory formerDirectory = cluster.getNode(nodeId).getDirectory().createCopy();
+    cluster.createLog();
+    cluster.putRecords(TABLE, RECORD_COUNT, List.of("gateway-1"));
+    cluster.putRecords("other", 4 * RECORD_COUNT, List.of("gateway-0"));
+    cluster.getNode(nodeId).kill();
+    cluster.pollUntil(() -> !cluster.getLayout().hasNode(nodeId));
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.convertToVersion2();
+
+    startWithFormerDisk(nodeId, formerDirectory);
+
+    checkRefusalAndRepair(nodeId);
+  }
+
+  private void createStagingCluster(int spareCount) {
+    cluster.close();
+    ClusterSpec spec = ClusterSpec.of(1, /* stripeCount= */ 2, 1, spareCount);
+    var staging = StagingSettings.ofInterval(Duration.ofMillis(2).toNanos());
+    // The default reader writes no checkpoint, whose entries would go to every stripe.
+    NodeSettings tiny = spec.settings();
+    var settings =
+        new NodeSettings(
+            tiny.layout(), tiny.storage(), NodeSettings.DEFAULT.reader(), tiny.gateway());
+    cluster = new UpgradedCluster(simulation, spec.withSettings(settings.withStaging(staging)));
   }
 
   @Test

@@ -134,7 +134,11 @@ final class UpgradedCluster implements AutoCloseable {
   }
 
   void putRecords(String table, int recordCount) {
-    AsyncSealstoreClient client = connectClient();
+    putRecords(table, recordCount, topology.getNodeIds(Role.GATEWAY));
+  }
+
+  void putRecords(String table, int recordCount, List<String> gatewayIds) {
+    AsyncSealstoreClient client = connectClient(gatewayIds);
     for (int index = 0; index < recordCount; index++) {
       Key key = Key.of(table, "record-" + index);
       waitForResult(
@@ -145,7 +149,7 @@ final class UpgradedCluster implements AutoCloseable {
 
   /** Returns how many of the first {@code recordCount} records of {@code table} exist. */
   long countRecords(String table, int recordCount) {
-    AsyncSealstoreClient client = connectClient();
+    AsyncSealstoreClient client = connectClient(topology.getNodeIds(Role.GATEWAY));
     return IntStream.range(0, recordCount)
         .mapToObj(index -> Key.of(table, "record-" + index))
         .filter(key ->
@@ -189,12 +193,9 @@ final class UpgradedCluster implements AutoCloseable {
     }
   }
 
-  private AsyncSealstoreClient connectClient() {
+  private AsyncSealstoreClient connectClient(List<String> gatewayIds) {
     return new SimulatedClient(
-            simulation,
-            network.addHost("client-" + clientCount++),
-            topology.getNodeIds(Role.GATEWAY),
-            0)
+            simulation, network.addHost("client-" + clientCount++), gatewayIds, 0)
         .getApi();
   }
 

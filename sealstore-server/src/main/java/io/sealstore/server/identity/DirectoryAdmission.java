@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It belongs to the log if its stored layout is confirmed, if the log names one of its
  * incarnations, or if a replica has one of its entries. Otherwise it joins without its trim offset,
- * once the log has passed all of its epochs and no replica contradicts its entries.
+ * once the log has passed all of its epochs and no replica contradicts any of its entries.
  */
 final class DirectoryAdmission {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryAdmission.class);
@@ -48,6 +48,9 @@ final class DirectoryAdmission {
 
   /** Null until the samples for the newest layout have been read. */
   private @Nullable EntryComparison comparison;
+
+  /** The earliest entry of {@link #comparison}, or null if none was left to compare. */
+  private @Nullable EntryLocation firstSample;
 
   DirectoryAdmission(
       NodeContext context, Disk disk, UnownedContents contents, Runnable onAdmitted) {
@@ -129,7 +132,13 @@ final class DirectoryAdmission {
       checkEvidence();
       return;
     }
-    List<EntryLocation> samples = contents.storage().selectSamples(layout);
+    startComparison(layout, /* end= */ null);
+  }
+
+  private void startComparison(Layout layout, @Nullable EntryLocation end) {
+    comparison = null;
+    List<EntryLocation> samples =
+        Objects.requireNonNull(contents).storage().selectSamples(layout, end);
     long sampleEpoch = samples.isEmpty() ? layout.epoch() : samples.getFirst().epoch();
     disk.submit(
         Disk.Queue.READ,
@@ -142,6 +151,7 @@ final class DirectoryAdmission {
                     .filter(nodeId -> !nodeId.equals(environment.getSelf().nodeId()))
                     .toList();
             comparison = new EntryComparison(environment, replicaIds, sampleEpoch, entries);
+            firstSample = samples.isEmpty() ? null : samples.getFirst();
             comparison.sendReads();
             checkEvidence();
           }
@@ -159,6 +169,11 @@ final class DirectoryAdmission {
     } else if (checked.getHighestEpoch() < layout.epoch()
         && comparison != null
         && comparison.isComplete()) {
+      if (firstSample != null && firstSample.offset() > comparison.getTrimOffset()) {
+        // Equal empty entries say nothing about earlier ones, which the log would take for its own.
+        startComparison(layout, firstSample);
+        return;
+      }
       // It has no start record of this epoch or a later one, so it counts as an old disk anyway.
       endChecks();
       DiskOwner owner = DiskOwner.of(context);

@@ -25,6 +25,7 @@ final class EntryComparison {
   private final Map<Long, Read> pendingReadsByRequestId = new TreeMap<>();
 
   private boolean hasEqualEntry;
+  private long trimOffset;
 
   private record Read(String nodeId, long offset, byte[] expectedEntry) {}
 
@@ -52,6 +53,7 @@ final class EntryComparison {
   /** Throws {@link IncompatibleDiskException} if the entry differs. */
   void handleReply(StoredEntries reply) {
     Read read = pendingReadsByRequestId.remove(reply.requestId());
+    trimOffset = Math.max(trimOffset, reply.trimOffset());
     // No node reads a trimmed offset, so a silent replica need not answer for one.
     pendingReadsByRequestId.values().removeIf(pending -> pending.offset() < reply.trimOffset());
     if (read == null || reply.entries().getFirst().length == 0) {
@@ -70,6 +72,11 @@ final class EntryComparison {
   /** Returns whether the directory belongs to the log of the replicas. */
   boolean hasEqualEntry() {
     return hasEqualEntry;
+  }
+
+  /** Returns the highest trim offset that a replica has reported, or 0. */
+  long getTrimOffset() {
+    return trimOffset;
   }
 
   boolean isComplete() {

@@ -183,16 +183,25 @@ public final class EntryIndex {
     return new Scan(keys);
   }
 
-  /** Returns the last {@code maxCount} selected entries of the highest epoch that has any. */
-  List<EntryLocation> collectLastEntries(int maxCount, Predicate<EntryLocation> isSelected) {
+  /**
+   * Returns the last {@code maxCount} selected entries before {@code end}, of the highest epoch
+   * that has any. The index must have a {@code stripeCount} of 1.
+   */
+  List<EntryLocation> collectLastEntries(
+      int maxCount, @Nullable EntryLocation end, Predicate<EntryLocation> isSelected) {
+    NavigableMap<PageKey, Page> earlierPages =
+        end == null ? pages : pages.headMap(createKey(end.epoch(), end.offset()), true);
     List<EntryLocation> locations = new ArrayList<>();
-    for (Page page : pages.descendingMap().values()) {
-      if (!locations.isEmpty() && page.key.epoch() < locations.getFirst().epoch()) {
+    for (Page page : earlierPages.descendingMap().values()) {
+      if (locations.size() == maxCount
+          || (!locations.isEmpty() && page.key.epoch() < locations.getFirst().epoch())) {
         break;
       }
       for (int slot = PAGE_SLOTS - 1; slot >= 0 && locations.size() < maxCount; slot--) {
         EntryLocation location = page.findEntry(slot);
-        if (location != null && isSelected.test(location)) {
+        if (location != null
+            && (end == null || location.epoch() < end.epoch() || location.offset() < end.offset())
+            && isSelected.test(location)) {
           locations.addFirst(location);
         }
       }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the storage files of a directory hold, read without a change, to find out to which log they
@@ -56,12 +57,13 @@ public final class UnopenedStorage {
   }
 
   /**
-   * Returns the last entries that the log of {@code layout} could take for its own, all of one
-   * epoch.
+   * Returns the last entries before {@code end} that the log of {@code layout} could take for its
+   * own, all of one epoch.
    */
-  public List<EntryLocation> selectSamples(Layout layout) {
+  public List<EntryLocation> selectSamples(Layout layout, @Nullable EntryLocation end) {
     return index.collectLastEntries(
         MAX_SAMPLE_COUNT,
+        end,
         location -> {
           Segment segment = layout.findSegment(location.offset());
           return location.epoch() >= layout.epoch()
