@@ -7,15 +7,18 @@ import io.sealstore.Key;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.Transmission;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,29 +85,57 @@ class SlowDiskLoadScenarioTest {
     assertNoUnknownOutcomeOnSaturatedDisks(/* writerCount= */ 60);
   }
 
-  /**
-   * The simulator's disks have no bandwidth, so each replica receives its writes in order, at 500
-   * KB/s.
-   */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
+      withExceptions = AssertionFailedError.class)
+  void leavesNoOutcomeUnknownOnSaturatedLinksWithShortQueue() {
+    limitBandwidth(sent ->
+        sent.senderId().startsWith("gateway") && sent.receiverId().startsWith("storage")
+            ? sent.senderId() + sent.receiverId()
+            : "");
+
+    assertNoUnknownOutcome(/* writerCount= */ 10);
+  }
+
+  /** The simulator's disks have no bandwidth, so each replica receives its writes in one queue. */
   private void assertNoUnknownOutcomeOnSaturatedDisks(int writerCount) {
+    limitBandwidth(sent ->
+        sent.message() instanceof Write || sent.message() instanceof WriteMarkers
+            ? sent.receiverId()
+            : "");
+    assertNoUnknownOutcome(writerCount);
+  }
+
+  /** Each queue passes 500 KB/s. A message with an empty queue name is not delayed. */
+  private void limitBandwidth(Function<Transmission, String> queueSelector) {
     var rule = new AtomicReference<MessageRule>();
-    Map<String, Long> endNanosByReplicaId = new HashMap<>();
+    Map<String, Long> endNanosByQueue = new HashMap<>();
     rule.set(
         cluster
             .getNetwork()
             .holdMessages(sent -> {
-              if (!(sent.message() instanceof Write || sent.message() instanceof WriteMarkers)) {
+              String queueName = queueSelector.apply(sent);
+              if (queueName.isEmpty()) {
                 return false;
               }
+              int sizeBytes =
+                  switch (sent.message()) {
+                    case Write write -> write.entry().length;
+                    case Stage stage -> stage.entry().length;
+                    default -> 1;
+                  };
               long nowNanos = cluster.getSimulation().getNanoTime();
-              long startNanos =
-                  Math.max(nowNanos, endNanosByReplicaId.getOrDefault(sent.receiverId(), 0L));
-              int sizeBytes = sent.message() instanceof Write write ? write.entry().length : 1;
-              long endNanos = startNanos + sizeBytes * NANOS_PER_BYTE;
-              endNanosByReplicaId.put(sent.receiverId(), endNanos);
+              long endNanos =
+                  Math.max(nowNanos, endNanosByQueue.getOrDefault(queueName, 0L))
+                      + sizeBytes * NANOS_PER_BYTE;
+              endNanosByQueue.put(queueName, endNanos);
               requireNonNull(rule.get()).setDelay(endNanos - nowNanos);
               return true;
             }));
+  }
+
+  private void assertNoUnknownOutcome(int writerCount) {
     SimulatedClient client = cluster.connectClient();
     for (int index = 0; index < writerCount; index++) {
       writeRepeatedly(client, Key.of("bulk", "p" + index));
