@@ -378,15 +378,34 @@ class UpgradeScenarioTest {
     checkRefusalAndRepair(nodeId);
   }
 
+  @Test
+  void admitsNoFormerDiskWhileItsEntriesAreUnreadable() throws IOException {
+    cluster.close();
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, /* spareCount= */ 1);
+    cluster = new UpgradedCluster(simulation, spec.withSettings(NodeSettings.DEFAULT));
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, RECORD_COUNT / 2);
+    cluster.convertToVersion2();
+    SimulatedDirectory directory = cluster.getNode("storage-0").getDirectory().createCopy();
+    runCurrentLog();
+    replaceReplicaBySpare();
+    cluster.convertToVersion2();
+    directory.listFiles().stream()
+        .filter(name -> name.endsWith(".log"))
+        .forEach(directory::makeFileUnreadable);
+
+    startWithFormerDisk("storage-0", directory);
+
+    assertThat(cluster.getNode("storage-0").getHealth().awaitsAdmission()).isTrue();
+    checkRefusalAndRepair("storage-0");
+  }
+
   private void createStagingCluster(int spareCount) {
     cluster.close();
     ClusterSpec spec = ClusterSpec.of(1, /* stripeCount= */ 2, 1, spareCount);
     var staging = StagingSettings.ofInterval(Duration.ofMillis(2).toNanos());
     // The default reader writes no checkpoint, whose entries would go to every stripe.
-    NodeSettings tiny = spec.settings();
-    var settings =
-        new NodeSettings(
-            tiny.layout(), tiny.storage(), NodeSettings.DEFAULT.reader(), tiny.gateway());
+    NodeSettings settings = NodeSettings.DEFAULT;
     cluster = new UpgradedCluster(simulation, spec.withSettings(settings.withStaging(staging)));
   }
 

@@ -137,12 +137,12 @@ final class DirectoryAdmission {
 
   private void startComparison(Layout layout, @Nullable EntryLocation end) {
     comparison = null;
-    List<EntryLocation> samples =
-        Objects.requireNonNull(contents).storage().selectSamples(layout, end);
+    UnopenedStorage storage = Objects.requireNonNull(contents).storage();
+    List<EntryLocation> samples = storage.selectSamples(layout, end);
     long sampleEpoch = samples.isEmpty() ? layout.epoch() : samples.getFirst().epoch();
     disk.submit(
         Disk.Queue.READ,
-        directory -> UnopenedStorage.readEntries(directory, samples),
+        directory -> storage.readEntries(directory, samples),
         entries -> {
           if (contents != null && layout.epoch() == context.layouts().getLayout().epoch()) {
             List<String> replicaIds =
@@ -174,6 +174,9 @@ final class DirectoryAdmission {
         startComparison(layout, firstSample);
         return;
       }
+      if (checked.storage().hasReadError()) {
+        return;
+      }
       // It has no start record of this epoch or a later one, so it counts as an old disk anyway.
       endChecks();
       DiskOwner owner = DiskOwner.of(context);
@@ -197,9 +200,10 @@ final class DirectoryAdmission {
   private void logDelay() {
     if (contents != null) {
       LOG.warn(
-          "The data directory has highestEpoch={} and no log id, and stays unused until other nodes confirm that it belongs to"
-              + " their log. If it is from before the cluster was created anew, start the node with an empty one",
-          contents.getHighestEpoch());
+          "The data directory has highestEpoch={}, hasReadError={} and no log id, and stays unused until other nodes confirm that it belongs to"
+              + " their log. If it is from before the cluster was created anew, start the node with an empty one. After a read error, restart it",
+          contents.getHighestEpoch(),
+          contents.storage().hasReadError());
     }
   }
 }

@@ -70,7 +70,10 @@ public final class OwnerFile {
       return new Reading(logId, 0, null);
     }
     var contents = UnownedContents.read(directory, owner);
-    return new Reading(logId, 0, contents.holdsLog() ? contents : null);
+    // A replica of epoch 1 has only its entries to show that it holds a log.
+    boolean mayHoldLog =
+        contents.holdsLog() || (logId == LogIds.LEGACY && contents.storage().hasReadError());
+    return new Reading(logId, 0, mayHoldLog ? contents : null);
   }
 
   /**

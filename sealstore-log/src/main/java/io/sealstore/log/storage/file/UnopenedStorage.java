@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,26 +26,38 @@ public final class UnopenedStorage {
   /** Includes trimmed entries, because the trim offset may be that of another log. */
   private final EntryIndex index = new EntryIndex(/* stripeCount= */ 1);
 
+  private final AtomicBoolean hasReadError = new AtomicBoolean();
+
   public UnopenedStorage(Directory directory, DiskOwner owner) throws IOException {
     this.owner = owner;
     this.stored =
         StoredState.createFile(owner)
             .read(directory)
             .orElse(StoredState.of(StorageState.EMPTY, LogIds.NONE));
+    Directory observed = observeReads(directory);
     List<String> names = directory.listFiles();
     for (LogFile file : names.stream().flatMap(name -> LogFile.parseName(name).stream()).toList()) {
       Optional<FileIndex> storedIndex =
           names.contains(file.getIndexName())
-              ? FileIndex.read(directory, file, owner)
+              ? FileIndex.read(observed, file, owner)
               : Optional.empty();
       if (storedIndex.isPresent()) {
         storedIndex.get().copyTo(index);
       } else {
-        FileScan.scanFile(directory, FileSummary.createEmpty(file), FileScan.TailPolicy.KEEP)
+        FileScan.scanFile(observed, FileSummary.createEmpty(file), FileScan.TailPolicy.KEEP)
             .getIndex()
             .copyTo(index);
       }
     }
+  }
+
+  /** Returns whether a failed read may have hidden entries, which a later start could find. */
+  public boolean hasReadError() {
+    return hasReadError.get();
+  }
+
+  private Directory observeReads(Directory directory) {
+    return new ObservedDirectory(directory, () -> hasReadError.set(true));
   }
 
   public StorageState getState() {
@@ -74,10 +87,10 @@ public final class UnopenedStorage {
   }
 
   /** Returns the intact ones of the entries at {@code locations}, by offset. */
-  public static Map<Long, byte[]> readEntries(Directory directory, List<EntryLocation> locations)
+  public Map<Long, byte[]> readEntries(Directory directory, List<EntryLocation> locations)
       throws IOException {
     EntryReader.Cursor cursor =
-        new EntryReader(FileSettings.DEFAULT).openCursor(directory, locations);
+        new EntryReader(FileSettings.DEFAULT).openCursor(observeReads(directory), locations);
     Map<Long, byte[]> entries = new TreeMap<>();
     for (EntryLocation location : locations) {
       byte[] entry = cursor.readNextEntry();

@@ -1,0 +1,13 @@
+# former-disk-unreadable-at-admission
+
+**Found by** an independent tester (a model) of the upgrade. Version 0.2.0 admits any such disk.
+
+**How it showed.** The log files of a former 0.2.0 cluster's disk gave read errors for a few seconds at its first start. It was admitted, and after its restart and a repair, 50 of 100 records had the former values.
+
+**Cause.** An unreadable block reads as zeros, so the admission [found no entry to compare](bug-former-disk-with-empty-tail-replaces-commits.md). The next start found the entries, and the `owner` file.
+
+**Fix.** After any failed read of its log files, a directory joins only with proof. A replica of epoch 1 had even counted as empty, and now does not.
+
+**Cost.** Such a spare stays unused until it is restarted without the error, or emptied. `status` names it.
+
+**Test.** `UpgradeScenarioTest.admitsNoFormerDiskWhileItsEntriesAreUnreadable`.
