@@ -16,7 +16,7 @@ any other program stop a shard until the next trim. So both must hold: a reader 
 
 **Several readers of one container** saw the available memory of its host. Java's `getFreeMemorySize` is the container's limit less its usage, which includes the page cache, so a container
 with a storage node would always seem full. `HostMemory` therefore reads the control groups, of either version, and adds their cached files. An independent tester (a model) of the tests also found that none
-covered the use of `HostMemory`. The tests are `dividesBoundOfStoresOnceHostLacksMemory` and `dividesBoundOfStoresOnceContainerLacksMemory`, on files of their own.
+covered the use of `HostMemory` (host-memory-wiring-untested). The tests are `dividesBoundOfStoresOnceHostLacksMemory` and `dividesBoundOfStoresOnceContainerLacksMemory`, on files of their own.
 
 **What remains.** Nothing was tested against the kernel's out-of-memory killer, or in a real container. Control groups are found only below `/sys/fs/cgroup`.
 The message gives a lower bound of the required size.

@@ -11,7 +11,7 @@ With 16 latencies, the number of epoch changes fell from up to 14 to up to 5, an
 
 Letting an outage wait for members that had been left out did not help. Each new attempt needs new replies, so the joining replica itself was late.
 
-**Test.** `MembershipScenarioTest.commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds`. Its first version had writes of up to 12 s, with which all disks count as hung at times, and it passed only by chance.
+**Test.** `MembershipScenarioTest.commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds`. Its first version (slow-disk-test-weakened) had writes of up to 12 s, with which all disks count as hung at times, and it passed only by chance.
 They now take up to 8 s and 9.8 s.
 
 ## all-disks-hang-at-times

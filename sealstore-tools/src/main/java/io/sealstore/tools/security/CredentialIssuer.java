@@ -158,6 +158,11 @@ public final class CredentialIssuer {
   private void checkIssuersAreTrusted() throws IOException {
     List<X509Certificate> authorities =
         Files.exists(trustFile) ? readCertificates(trustFile) : List.of();
+    if (!authorities.isEmpty()
+        && Files.exists(authorityFile)
+        && !authorities.contains(readAuthority().getCertificate())) {
+      throw createAuthorityMismatch("an authority");
+    }
     for (String name : listIdentityNames()) {
       X500Principal issuer = readCertificate(name).getIssuerX500Principal();
       if (authorities.stream()
@@ -235,7 +240,7 @@ public final class CredentialIssuer {
   private IllegalArgumentException createAuthorityMismatch(String expectedAuthority) {
     return new IllegalArgumentException(
         ("file=%s is not %s of file=%s; use the copies that the last 'sealstore credentials"
-                + " add-authority' wrote, or run that again")
+                + " add-authority' wrote, or delete the former and run that again")
             .formatted(authorityFile, expectedAuthority, trustFile));
   }
 

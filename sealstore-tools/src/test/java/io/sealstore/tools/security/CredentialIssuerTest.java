@@ -79,6 +79,21 @@ class CredentialIssuerTest {
     assertThatIllegalArgumentException().isThrownBy(issuer::addAuthority);
   }
 
+  @Test
+  void addsAuthorityToOutdatedDirectoryOnlyWithoutSigningKey() throws IOException {
+    Path trustFile = directory.resolve("credentials/ca.crt");
+    Files.writeString(trustFile, earlierTrustedAuthorities);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(issuer::addAuthority)
+        .withMessageContainingAll("authority.pem", "ca.crt");
+    assertThat(trustFile).hasContent(earlierTrustedAuthorities);
+
+    Files.delete(directory.resolve("authority.pem"));
+    issuer.addAuthority();
+    assertThat(issuer.renewCredentials(NAMES)).hasSameSizeAs(NAMES);
+  }
+
   /** The earlier authority's certificates are those that the replacement is to revoke. */
   @Test
   void keepsNewestAuthorityIfEarlierOneHasRenewedAllIdentities() throws IOException {
