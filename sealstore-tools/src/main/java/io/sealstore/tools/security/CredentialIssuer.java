@@ -158,11 +158,6 @@ public final class CredentialIssuer {
   private void checkIssuersAreTrusted() throws IOException {
     List<X509Certificate> authorities =
         Files.exists(trustFile) ? readCertificates(trustFile) : List.of();
-    if (!authorities.isEmpty()
-        && Files.exists(authorityFile)
-        && !authorities.contains(readAuthority().getCertificate())) {
-      throw createAuthorityMismatch("an authority");
-    }
     for (String name : listIdentityNames()) {
       X500Principal issuer = readCertificate(name).getIssuerX500Principal();
       if (authorities.stream()
@@ -172,6 +167,11 @@ public final class CredentialIssuer {
             "file=%s lacks the issuer of file=%s; copy the former from a node, or delete the latter"
                 .formatted(trustFile, getIdentityFile(name)));
       }
+    }
+    if (!authorities.isEmpty()
+        && Files.exists(authorityFile)
+        && !authorities.contains(readAuthority().getCertificate())) {
+      throw createAuthorityMismatch("an authority");
     }
   }
 
