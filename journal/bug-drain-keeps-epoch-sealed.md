@@ -12,4 +12,4 @@ The Paxos phases [wait for disks too](bug-slow-layout-disk-blocks-repair.md), bu
 
 **Limit.** The copies after the seal still wait for up to 10 s, if the link is cut only then.
 
-**Test.** `HungDiskAndCutLinkScenarioTest.resumesCommitsAfterFaultsDuringSeal`.
+**Test.** `HungDiskAndCutLinkScenarioTest.resumesCommitsAfterFaultsDuringSeal`. `resumesCommitsAfterFaultsDuringCopies` has a gap of 11 s, and is expected to fail.

@@ -4,12 +4,15 @@ import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.message.LayoutMessage.Accept;
+import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
+import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * During a planned epoch change, one member's disk hangs and the controller is cut from others.
@@ -23,19 +26,48 @@ class HungDiskAndCutLinkScenarioTest {
   void resumesCommitsAfterFaultsDuringSeal() {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(/* tolerance= */ 1, 1, 1, 0));
 
-    checkChange(cluster.holdMessages(Seal.class), "storage-0", List.of("storage-1"));
+    checkChange(startClient(), cluster.holdMessages(Seal.class), "storage-0", List.of("storage-1"));
   }
 
   @Test
   void resumesCommitsAfterFaultsDuringAcceptance() {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(/* tolerance= */ 2, 1, 1, 0));
 
-    checkChange(cluster.holdMessages(Accept.class), "layout-1", List.of("layout-2", "layout-3"));
+    checkChange(
+        startClient(),
+        cluster.holdMessages(Accept.class),
+        "layout-1",
+        List.of("layout-2", "layout-3"));
   }
 
-  private void checkChange(MessageRule requests, String hungId, List<String> cutIds) {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-drain-keeps-epoch-sealed.md",
+      withExceptions = AssertionError.class)
+  void resumesCommitsAfterFaultsDuringCopies() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(/* tolerance= */ 1, 1, 1, 0));
+    SteadyClient client = startClient();
+    long epoch = cluster.getLayout().epoch();
+    MessageRule writes =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof Write write
+                    && !sent.receiverId().equals("storage-2")
+                    && write.epoch() == epoch);
+    cluster.waitUntil(() -> !writes.getHeldMessages().isEmpty(), RECOVERY_TIMEOUT);
+
+    checkChange(client, cluster.holdMessages(CopyEntry.class), "storage-0", List.of("storage-1"));
+  }
+
+  private SteadyClient startClient() {
     var client = new SteadyClient(cluster, Duration.ofMillis(50));
     cluster.runFor(Duration.ofSeconds(1));
+    return client;
+  }
+
+  private void checkChange(
+      SteadyClient client, MessageRule requests, String hungId, List<String> cutIds) {
     cluster.getSequencer().stopGracefully();
     cluster.waitUntil(() -> !requests.getHeldMessages().isEmpty(), RECOVERY_TIMEOUT);
     List<String> controllerIds = List.of(requests.getHeldMessages().getFirst().senderId());
