@@ -59,6 +59,10 @@ final class UpgradedCluster implements AutoCloseable {
     }
   }
 
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
+
   SimulatedNode getNode(String nodeId) {
     return nodes.get(nodeId);
   }
