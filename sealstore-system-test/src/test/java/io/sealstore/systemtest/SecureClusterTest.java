@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permissions and rotation on a cluster of processes with mutual TLS. */
 class SecureClusterTest {
@@ -34,7 +35,11 @@ class SecureClusterTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = new ProcessCluster(directory, LocalTopology.createDefault(0));
-    runCommand(Stream.concat(Stream.of(cluster.getStartArguments()), Stream.of("--tls")).toArray())
+    startWithTls(cluster);
+  }
+
+  private static void startWithTls(ProcessCluster target) throws Exception {
+    runCommand(Stream.concat(Stream.of(target.getStartArguments()), Stream.of("--tls")).toArray())
         .assertSuccess();
   }
 
@@ -146,6 +151,27 @@ class SecureClusterTest {
     }
 
     assertThat(cluster.fetchStatus().get("epoch").asLong()).isEqualTo(initialEpoch);
+  }
+
+  @Test
+  @ExpectedToFail("resize-adds-authority")
+  void refusesResizeWithoutSigningKey(@TempDir Path clusterDirectory) throws Exception {
+    try (var resizedCluster =
+        new ProcessCluster(clusterDirectory, LocalTopology.createDefault(0))) {
+      startWithTls(resizedCluster);
+      Path authorityFile = clusterDirectory.resolve("authority.pem");
+      Path trustFile = clusterDirectory.resolve("credentials/ca.crt");
+      String trustedAuthorities = Files.readString(trustFile);
+      Files.delete(authorityFile);
+
+      runCommand("local", "start", "--dir", clusterDirectory, "--gateways=2")
+          .assertFailure("authority.pem is missing", "add-authority");
+
+      // The refusal leaves no pending resize.
+      runCommand("local", "start", "--dir", clusterDirectory).assertSuccess();
+      assertThat(authorityFile).doesNotExist();
+      assertThat(trustFile).hasContent(trustedAuthorities);
+    }
   }
 
   private static void rotateAuthority() throws Exception {
