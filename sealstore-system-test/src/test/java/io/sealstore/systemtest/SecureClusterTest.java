@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permissions and rotation on a cluster of processes with mutual TLS. */
 class SecureClusterTest {
@@ -154,7 +153,6 @@ class SecureClusterTest {
   }
 
   @Test
-  @ExpectedToFail("resize-adds-authority")
   void refusesResizeWithoutSigningKey(@TempDir Path clusterDirectory) throws Exception {
     try (var resizedCluster =
         new ProcessCluster(clusterDirectory, LocalTopology.createDefault(0))) {

@@ -188,6 +188,10 @@ public final class LocalCluster {
         }
       }
       if (Files.exists(resizeMarker) || !LocalTopology.fromConfig(config).equals(topology)) {
+        // Before the marker, which would make every later start repeat the refused resize.
+        if (config.usesTls()) {
+          new CredentialIssuer(clusterFile, config).checkAuthority();
+        }
         DurableFiles.replacePublicFile(
             resizeMarker, JsonMapper.shared().writeValueAsBytes(topology));
         new LocalResize(this, progress).resizeCluster(config, topology);

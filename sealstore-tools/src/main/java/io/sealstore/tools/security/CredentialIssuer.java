@@ -43,10 +43,14 @@ public final class CredentialIssuer {
     this.trustFile = directory.resolve(Credentials.AUTHORITIES_FILE_NAME);
   }
 
-  /** Creates what is absent of: an authority, each node's identity, one client per access level. */
+  /**
+   * Creates what is absent of: the first authority, each node's identity, one client per access
+   * level.
+   */
   public void issueMissingCredentials() throws IOException {
     DurableFiles.createPublicDirectories(directory);
-    if (!Files.exists(trustFile) || !Files.exists(authorityFile)) {
+    if (!Files.exists(trustFile)
+        || (!Files.exists(authorityFile) && listIdentityNames().isEmpty())) {
       addAuthority();
     }
     Stream<Identity> clients =
@@ -58,6 +62,11 @@ public final class CredentialIssuer {
         Stream.concat(clients, nodes)
             .filter(identity -> !Files.exists(getIdentityFile(identity.name())))
             .toList());
+  }
+
+  /** Fails unless the signing key is present and its authority is trusted. */
+  public void checkAuthority() throws IOException {
+    var _ = readTrustedAuthority();
   }
 
   /** Creates a new identity and returns its file. */
@@ -193,11 +202,7 @@ public final class CredentialIssuer {
   }
 
   private List<Path> writeIdentities(List<Identity> identities) throws IOException {
-    CertificateAuthority authority = readAuthority();
-    if (!identities.isEmpty()
-        && !readCertificates(trustFile).contains(authority.getCertificate())) {
-      throw createAuthorityMismatch("an authority");
-    }
+    CertificateAuthority authority = readTrustedAuthority();
     return identities.parallelStream().map(identity -> writeIdentity(authority, identity)).toList();
   }
 
@@ -229,7 +234,21 @@ public final class CredentialIssuer {
     return directory.resolve(name + IDENTITY_FILE_SUFFIX);
   }
 
+  private CertificateAuthority readTrustedAuthority() throws IOException {
+    CertificateAuthority authority = readAuthority();
+    if (!readCertificates(trustFile).contains(authority.getCertificate())) {
+      throw createAuthorityMismatch("an authority");
+    }
+    return authority;
+  }
+
   private CertificateAuthority readAuthority() throws IOException {
+    if (Files.notExists(authorityFile)) {
+      throw new IllegalArgumentException(
+          ("file=%s is missing, so no certificate can be signed; put its offline copy there, or"
+                  + " run 'sealstore credentials add-authority' if it is lost")
+              .formatted(authorityFile));
+    }
     try {
       return CertificateAuthority.parseAuthority(PemFile.readFile(authorityFile));
     } catch (GeneralSecurityException e) {
