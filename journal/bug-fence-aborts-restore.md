@@ -11,7 +11,11 @@ application every time, so it reserves the partitions of all idempotency keys me
 
 Exempting fences in replay would need new state in every checkpoint. Setting the restore's fence first and checking afterwards lets a crash hide live data.
 
-**Cost.** Calls with a key wait for that turn, about 3 s at most. If the log is trimmed during the restore's first pass, the feed cannot show that only fences were written, and the restore fails as before.
+**Cost.** Calls with a key wait for that turn, about 3 s at most.
+
+**A gap.** If the log was trimmed during the restore's first pass, the feed could not show that only fences were written, and the restore failed as before. Ignoring the trim could overwrite
+an acknowledged delete of an absent record. `WriteWatcher` now follows the feed during that pass, with a backup's lease on the unread entries. A lease at a fixed offset would block `checkpoint`,
+and a second restore, for the whole pass. Like a backup's, the lease yields to nearly full disks and ends 2 s after its holder is paused or cut off. The restore then says that it must be run again, and has changed nothing.
 
 **Tests.** `beginsWhileRefusedCallsFenceTheirIdempotencyKeys` and `leavesNoGapIfClientDeletesAbsentRecordFirst` in `RestoreFenceTest`.
-`beginsAlthoughTrimFollowsFenceOfIdempotencyKey` is expected to fail: ignoring the trim could overwrite an acknowledged delete of an absent record.
+`beginsAlthoughTrimFollowsFenceOfIdempotencyKey` and `failsIfTrimFollowsDeleteOfAbsentRecord` cover the trim.

@@ -28,7 +28,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore that does not hold the cluster's fence changes nothing. */
 class RestoreFenceTest {
@@ -108,7 +107,6 @@ class RestoreFenceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "fence-aborts-restore", withExceptions = AssertionError.class)
   @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void beginsAlthoughTrimFollowsFenceOfIdempotencyKey() throws Exception {
     try (var cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 0);
@@ -118,10 +116,24 @@ class RestoreFenceTest {
             var _ =
                 client.runTransaction(
                     TransactionOptions.DEFAULT.withIdempotencyKey("payment"), _ -> false);
-            return cluster.runSubcommand("checkpoint");
+            return cluster.runSubcommand("checkpoint").assertSuccess();
           };
 
       runRestoreAround(cluster, fenceAndTrim).assertSuccess();
+    }
+  }
+
+  @Test
+  @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void failsIfTrimFollowsDeleteOfAbsentRecord() throws Exception {
+    try (var cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 0)) {
+      Callable<?> deleteAndTrim =
+          () -> {
+            cluster.runSubcommand("delete", "seat", "a").assertSuccess();
+            return cluster.runSubcommand("checkpoint").assertSuccess();
+          };
+
+      runRestoreAround(cluster, deleteAndTrim).assertFailure("a client has written");
     }
   }
 

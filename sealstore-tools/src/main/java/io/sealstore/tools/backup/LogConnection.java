@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the log's client classes outside a node, for a thread that blocks on their results. */
 final class LogConnection implements AutoCloseable {
+  static final long COPY_LEASE_MILLIS = 2000;
+
   private static final long LAYOUT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-  private static final long COPY_LEASE_MILLIS = 2000;
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   /** Receives the entries of a copy on the connection's thread. */

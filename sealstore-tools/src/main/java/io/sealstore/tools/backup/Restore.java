@@ -58,45 +58,51 @@ public final class Restore {
         var admin = new ClusterAdmin(config);
         var writer = new BulkWriter(config, this::recordCommit)) {
       admin.bindToLog();
-      RestoreStart start =
-          RestoreStart.beginInEmptyCluster(client, admin, config.cluster().clusterId());
-      var replay =
-          new BackupReplay(
-              point.generation().directory(), point.generation().manifest(), settings, progress);
-      if (start == null) {
-        // A damaged backup must not end a restore that still runs.
-        var _ = replay.replayThrough(position, (_, _) -> {});
-        writer.requireFence(new RestoreTakeover(config, client, progress).takeOverFence(settings));
-      }
-      replay.replayThrough(
-          position,
-          (store, buckets) -> {
-            // After the first pass, so that most damaged backups leave the cluster unchanged.
-            if (basePosition == 0) {
-              // An incomplete restore may have left a longer gap.
-              long startOffset =
-                  Math.max(
-                      chooseStartOffset(admin, point),
-                      client.fetchLatestPosition().getOffset() + 1);
-              if (start != null) {
-                writer.requireFence(start.setFence());
+      // Unlike the first transaction, this reports an unreachable cluster after the usual timeout.
+      try (var watcher = new WriteWatcher(config, client)) {
+        RestoreStart start =
+            RestoreStart.beginInEmptyCluster(client, admin, watcher, config.cluster().clusterId());
+        var replay =
+            new BackupReplay(
+                point.generation().directory(), point.generation().manifest(), settings, progress);
+        if (start == null) {
+          watcher.releaseLease();
+          // A damaged backup must not end a restore that still runs.
+          var _ = replay.replayThrough(position, (_, _) -> {});
+          writer.requireFence(
+              new RestoreTakeover(config, client, progress).takeOverFence(settings));
+        }
+        replay.replayThrough(
+            position,
+            (store, buckets) -> {
+              // After the first pass, so that most damaged backups leave the cluster unchanged.
+              if (basePosition == 0) {
+                // An incomplete restore may have left a longer gap.
+                long startOffset =
+                    Math.max(
+                        chooseStartOffset(admin, point),
+                        client.fetchLatestPosition().getOffset() + 1);
+                if (start != null) {
+                  writer.requireFence(start.setFence());
+                  watcher.releaseLease();
+                }
+                advanceOffsets(admin, writer, startOffset);
+                lastWritePosition.set(writer.changeFence(-basePosition).value());
               }
-              advanceOffsets(admin, writer, startOffset);
-              lastWritePosition.set(writer.changeFence(-basePosition).value());
-            }
-            writeRecords(store.openCursor(buckets), writer);
-          });
-      for (long bound : new long[] {position + 1, basePosition}) {
-        writer.addRecord(
-            BulkRecord.ofCounter(OmittedPositions.createCounterName(omittedBoundCount++), bound));
+              writeRecords(store.openCursor(buckets), writer);
+            });
+        for (long bound : new long[] {position + 1, basePosition}) {
+          writer.addRecord(
+              BulkRecord.ofCounter(OmittedPositions.createCounterName(omittedBoundCount++), bound));
+        }
+        writer.finishWrites();
+        checkDigest(admin);
+        lastWritePosition.set(writer.changeFence(0).value());
+        // Waits for the readers, so that a lagging one refuses no read after this returns.
+        var _ = fetchRecordDigest(admin, lastWritePosition.get());
+        long clusterPosition = Position.getSnapshotAt(Position.getOffset(lastWritePosition.get()));
+        return new Result(position, clusterPosition, recordCount);
       }
-      writer.finishWrites();
-      checkDigest(admin);
-      lastWritePosition.set(writer.changeFence(0).value());
-      // Waits for the readers, so that a lagging one refuses no read after this returns.
-      var _ = fetchRecordDigest(admin, lastWritePosition.get());
-      long clusterPosition = Position.getSnapshotAt(Position.getOffset(lastWritePosition.get()));
-      return new Result(position, clusterPosition, recordCount);
     }
   }
 

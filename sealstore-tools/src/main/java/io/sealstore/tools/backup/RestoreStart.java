@@ -2,7 +2,6 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
 import io.sealstore.client.AsyncReservation;
-import io.sealstore.client.ChangeFeed;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.Precondition;
@@ -19,7 +18,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,33 +41,33 @@ final class RestoreStart {
   private final SealstoreClient client;
   private final ClusterAdmin admin;
   private final String clusterId;
-  private final ChangeFeed feed;
+  private final WriteWatcher watcher;
   private final Transaction firstTransaction;
   private final SecureRandom random = new SecureRandom();
 
-  private RestoreStart(SealstoreClient client, ClusterAdmin admin, String clusterId) {
+  private RestoreStart(
+      SealstoreClient client, ClusterAdmin admin, WriteWatcher watcher, String clusterId) {
     this.client = client;
     this.admin = admin;
     this.clusterId = clusterId;
-    // Unlike the transaction, this reports an unreachable cluster after the usual timeout.
-    this.feed = client.openChangeFeed(client.fetchLatestPosition(), Set.of());
+    this.watcher = watcher;
     this.firstTransaction = beginTransaction();
   }
 
   /** Returns null if another restore is running or was interrupted. */
   static @Nullable RestoreStart beginInEmptyCluster(
-      SealstoreClient client, ClusterAdmin admin, String clusterId)
+      SealstoreClient client, ClusterAdmin admin, WriteWatcher watcher, String clusterId)
       throws IOException, InterruptedException {
     RestoreStart start;
     try {
-      start = new RestoreStart(client, admin, clusterId);
+      start = new RestoreStart(client, admin, watcher, clusterId);
     } catch (NotAppliedException e) {
       if (e.getReason() != Reason.INVALID_REQUEST) {
         throw e;
       }
       return null;
     }
-    if (start.hasRecords(client.fetchLatestPosition())) {
+    if (start.hasRecords()) {
       throw new IOException("clusterId=" + clusterId + " is not empty; restore into a new cluster");
     }
     return start;
@@ -96,7 +94,7 @@ final class RestoreStart {
     } finally {
       reservation.releaseTurn().join();
     }
-    throw createWriteFailure(null);
+    throw createWriteFailure();
   }
 
   private Transaction beginTransaction() {
@@ -141,32 +139,29 @@ final class RestoreStart {
 
   /** The feed omits idempotency keys, and the digest omits deletes. */
   private void checkUnwritten() throws IOException, InterruptedException {
-    Position latestPosition = client.fetchLatestPosition();
     try {
-      while (feed.getPosition().compareTo(latestPosition) < 0) {
-        if (!feed.readPage().transactions().isEmpty()) {
-          throw createWriteFailure(null);
-        }
+      if (watcher.detectWrite() || hasRecords()) {
+        throw createWriteFailure();
       }
     } catch (NotAppliedException e) {
       if (e.getReason() != Reason.POSITION_TRIMMED) {
         throw e;
       }
-      throw createWriteFailure(e);
-    }
-    if (hasRecords(latestPosition)) {
-      throw createWriteFailure(null);
+      throw new IOException(
+          ("the change feed of clusterId=%s no longer shows whether a client has written, and"
+                  + " nothing was restored; run restore again")
+              .formatted(clusterId),
+          e);
     }
   }
 
-  private boolean hasRecords(Position position) throws IOException, InterruptedException {
-    return ClusterDigests.fetchDigests(admin, position).recordDigest() != 0;
+  private boolean hasRecords() throws IOException, InterruptedException {
+    return ClusterDigests.fetchDigests(admin, client.fetchLatestPosition()).recordDigest() != 0;
   }
 
-  private IOException createWriteFailure(@Nullable Exception cause) {
+  private IOException createWriteFailure() {
     return new IOException(
         "a client has written to clusterId=%s since the restore started, and nothing was restored"
-            .formatted(clusterId),
-        cause);
+            .formatted(clusterId));
   }
 }
