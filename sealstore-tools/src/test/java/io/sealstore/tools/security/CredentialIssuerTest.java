@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator fetches the offline copy of the authority from before its replacement. */
 class CredentialIssuerTest {
@@ -80,15 +81,33 @@ class CredentialIssuerTest {
   }
 
   @Test
-  void addsAuthorityToOutdatedDirectoryOnlyWithoutSigningKey() throws IOException {
+  @ExpectedToFail("add-authority-advice-locks-out")
+  void requestsTrustFileOfNodeForOutdatedDirectory() throws IOException {
     Path trustFile = directory.resolve("credentials/ca.crt");
+    String nodeAuthorities = Files.readString(trustFile);
     Files.writeString(trustFile, earlierTrustedAuthorities);
 
     assertThatIllegalArgumentException()
         .isThrownBy(issuer::addAuthority)
-        .withMessageContainingAll("authority.pem", "ca.crt");
+        .withMessageContainingAll("authority.pem", "first copy ca.crt from a node");
     assertThat(trustFile).hasContent(earlierTrustedAuthorities);
 
+    Files.writeString(trustFile, nodeAuthorities);
+    assertThat(issuer.addAuthority()).content().startsWith(nodeAuthorities.strip());
+  }
+
+  @Test
+  @ExpectedToFail("add-authority-advice-locks-out")
+  void addsNoAuthorityToEmptiedDirectory() throws IOException {
+    Files.move(directory.resolve("credentials"), directory.resolve("moved"));
+    Path credentials = Files.createDirectory(directory.resolve("credentials"));
+
+    assertThatIllegalArgumentException().isThrownBy(issuer::addAuthority);
+    assertThat(credentials).isEmptyDirectory();
+  }
+
+  @Test
+  void replacesLostSigningKey() throws IOException {
     Files.delete(directory.resolve("authority.pem"));
     issuer.addAuthority();
     assertThat(issuer.renewCredentials(NAMES)).hasSameSizeAs(NAMES);
