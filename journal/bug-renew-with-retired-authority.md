@@ -13,6 +13,7 @@ although all three steps had succeeded. It now requires the last authority of `c
 
 **A gap,** which a second tester found: the outdated file can be `ca.crt`. `add-authority` then wrote one without the current authority, and the new error had advised running it.
 It now refuses a `ca.crt` that lacks the issuer of any identity. A third tester passed that check with an outdated copy of the whole directory, so `ca.crt` must also hold the authority of `authority.pem`, if that exists.
+That check's advice was [wrong too](bug-add-authority-advice.md).
 
 **Cost.** After an interrupted `add-authority`, that command must run again before `retire-authorities`.
 

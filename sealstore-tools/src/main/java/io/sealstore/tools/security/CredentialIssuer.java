@@ -49,9 +49,9 @@ public final class CredentialIssuer {
    */
   public void issueMissingCredentials() throws IOException {
     DurableFiles.createPublicDirectories(directory);
-    if (!Files.exists(trustFile)
-        || (!Files.exists(authorityFile) && listIdentityNames().isEmpty())) {
-      addAuthority();
+    if (listIdentityNames().isEmpty()
+        && (!Files.exists(trustFile) || !Files.exists(authorityFile))) {
+      writeNewAuthority();
     }
     Stream<Identity> clients =
         Stream.of(Access.READ_ONLY, Access.READ_WRITE, Access.ADMIN)
@@ -134,12 +134,16 @@ public final class CredentialIssuer {
   /** Creates the authority that signs from now on, and returns the file of trusted authorities. */
   public Path addAuthority() throws IOException {
     checkIssuersAreTrusted();
+    writeNewAuthority();
+    return trustFile;
+  }
+
+  private void writeNewAuthority() throws IOException {
     var authority = CertificateAuthority.createAuthority();
     String trusted = Files.exists(trustFile) ? Files.readString(trustFile).strip() + "\n" : "";
     // In this order, an interruption never leaves a signing key that is not trusted.
     writeTrustFile(trusted + authority.formatCertificate());
     DurableFiles.replaceFile(authorityFile, authority.formatCertificateAndKey().getBytes(UTF_8));
-    return trustFile;
   }
 
   /** Stops trusting all authorities but the newest, unless an identity still needs one of them. */
@@ -165,8 +169,7 @@ public final class CredentialIssuer {
 
   /** Distributing an outdated file of authorities would lock out every holder of an identity. */
   private void checkIssuersAreTrusted() throws IOException {
-    List<X509Certificate> authorities =
-        Files.exists(trustFile) ? readCertificates(trustFile) : List.of();
+    List<X509Certificate> authorities = readTrustedCertificates();
     for (String name : listIdentityNames()) {
       X500Principal issuer = readCertificate(name).getIssuerX500Principal();
       if (authorities.stream()
@@ -177,11 +180,13 @@ public final class CredentialIssuer {
                 .formatted(trustFile, getIdentityFile(name)));
       }
     }
-    if (!authorities.isEmpty()
-        && Files.exists(authorityFile)
-        && !authorities.contains(readAuthority().getCertificate())) {
-      throw createAuthorityMismatch("an authority");
+    if (Files.exists(authorityFile)) {
+      checkAuthority();
     }
+  }
+
+  private List<X509Certificate> readTrustedCertificates() throws IOException {
+    return Files.exists(trustFile) ? readCertificates(trustFile) : List.of();
   }
 
   private boolean isConfiguredNode(String name) {
@@ -236,7 +241,7 @@ public final class CredentialIssuer {
 
   private CertificateAuthority readTrustedAuthority() throws IOException {
     CertificateAuthority authority = readAuthority();
-    if (!readCertificates(trustFile).contains(authority.getCertificate())) {
+    if (!readTrustedCertificates().contains(authority.getCertificate())) {
       throw createAuthorityMismatch("an authority");
     }
     return authority;
@@ -246,7 +251,8 @@ public final class CredentialIssuer {
     if (Files.notExists(authorityFile)) {
       throw new IllegalArgumentException(
           ("file=%s is missing, so no certificate can be signed; put its offline copy there, or"
-                  + " run 'sealstore credentials add-authority' if it is lost")
+                  + " if it is lost, copy ca.crt from a node and run"
+                  + " 'sealstore credentials add-authority'")
               .formatted(authorityFile));
     }
     try {
@@ -258,8 +264,9 @@ public final class CredentialIssuer {
 
   private IllegalArgumentException createAuthorityMismatch(String expectedAuthority) {
     return new IllegalArgumentException(
-        ("file=%s is not %s of file=%s; use the copies that the last 'sealstore credentials"
-                + " add-authority' wrote, or delete the former and run that again")
+        ("file=%s is not %s of file=%s; first copy ca.crt from a node. If this error remains,"
+                + " use the authority.pem that the last 'sealstore credentials add-authority'"
+                + " wrote, or delete authority.pem and run that again")
             .formatted(authorityFile, expectedAuthority, trustFile));
   }
 

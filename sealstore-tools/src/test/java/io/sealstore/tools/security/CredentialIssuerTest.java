@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator fetches the offline copy of the authority from before its replacement. */
 class CredentialIssuerTest {
@@ -81,7 +80,6 @@ class CredentialIssuerTest {
   }
 
   @Test
-  @ExpectedToFail("add-authority-advice-locks-out")
   void requestsTrustFileOfNodeForOutdatedDirectory() throws IOException {
     Path trustFile = directory.resolve("credentials/ca.crt");
     String nodeAuthorities = Files.readString(trustFile);
@@ -97,7 +95,6 @@ class CredentialIssuerTest {
   }
 
   @Test
-  @ExpectedToFail("add-authority-advice-locks-out")
   void addsNoAuthorityToEmptiedDirectory() throws IOException {
     Files.move(directory.resolve("credentials"), directory.resolve("moved"));
     Path credentials = Files.createDirectory(directory.resolve("credentials"));
