@@ -57,6 +57,32 @@ class StartOffsetsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "operator-restore-clock-reuses-positions",
+      withExceptions = AssertionError.class)
+  void startsAboveRestoredLogIfClocksAreBehindByItsAge() throws IOException {
+    long backupOffset = chooseStartOffset(NOW, NOW, 100) + PEAK_OFFSETS_PER_DAY;
+    Instant slowClockTime = NOW.plus(Duration.ofHours(4));
+
+    assertThat(chooseStartOffset(slowClockTime, NOW.plus(DAY), backupOffset))
+        .isGreaterThan(backupOffset + PEAK_OFFSETS_PER_DAY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operator-restore-clock-reuses-positions",
+      withExceptions = AssertionError.class)
+  void startsAboveEarlierRestoreIfClocksOfBackupWereAhead() throws IOException {
+    Instant fastClockTime = NOW.plus(DAY);
+    long backupOffset = chooseStartOffset(fastClockTime, NOW, 100) + 100;
+    Instant backupTime = fastClockTime.plusSeconds(60);
+    long earlierOffset = chooseStartOffset(NOW.plusSeconds(300), backupTime, backupOffset);
+
+    assertThat(chooseStartOffset(backupTime.plus(DAY), backupTime, backupOffset))
+        .isGreaterThan(earlierOffset);
+  }
+
+  @Test
   void refusesTimeBeyondTheRangeOfOffsets() {
     assertThatThrownBy(() -> chooseStartOffset(NOW.plus(DAY.multipliedBy(41 * 365)), NOW, 100))
         .hasMessageContaining("clocks");
