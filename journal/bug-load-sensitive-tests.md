@@ -17,3 +17,8 @@ overload does not pass the sequencer around, and it kept that figure for ten min
 `FullDiskScenarioTest.keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem` failed with 3% of the seeds, because no commit was refused. The disks did fill three times, and recovered each time.
 But a commit that is admitted just before its gateway learns of that waits for the checkpoint, as documented, and the test's only client waited with it.
 The client now starts its next commit after at most 200 ms, and the waiting ones must commit too. The disk size, the seed and the limits are unchanged.
+
+## A port that was taken
+
+A node of `InterruptedRestoreTest` once failed with "Address already in use". `PortRanges` keeps the tests of one JVM apart, but the demo is another process and selects any ports that are free at that moment,
+including those of a cluster that is about to start. Its test therefore runs alone, as `DemoTest`. Whether it took the port that time is unknown: tests of other checkouts ran on the machine too, and those can still collide.

@@ -95,20 +95,6 @@ class DocumentationTest {
         .zipSatisfy(expectedPatterns, (line, pattern) -> assertThat(line).matches(pattern));
   }
 
-  /** The demo sizes itself by the processor count, so the option keeps it small. */
-  @Test
-  void runsDemoAndDeletesItsCluster() throws Exception {
-    ProcessBuilder command = CommandResult.createCommand("demo");
-    command.environment().put("SEALSTORE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2");
-
-    CommandResult result = CommandResult.runProcess(command);
-
-    assertThat(result.assertSuccess()).containsPattern("audit +passed");
-    Matcher directory = Pattern.compile("Starting 11 nodes in (.+)").matcher(result.errorOutput());
-    assertThat(directory.find()).isTrue();
-    assertThat(Path.of(directory.group(1))).doesNotExist();
-  }
-
   /** Runs the commands that keep a cluster, on free ports. */
   @Test
   void runsReadmeCommands(@TempDir Path directory) throws Exception {
