@@ -7,4 +7,10 @@ The third replica then started with a former cluster's disk. It was admitted, th
 
 **Cause.** The [admission](bug-former-disk-with-empty-tail-replaces-commits.md) takes "no replica has this entry" for agreement, although absence proves nothing (rule 6). The other copy was on the former member, which is not asked.
 
-**Test.** Two cases of `UpgradeDuringRepairScenarioTest` and the search `admission-limit-unrepaired-replicas` are expected to fail.
+**Fix.** On a node that is itself a replica, a directory that the layout does not name is a failed disk, so another node has each of its entries. It now keeps asking until a replica has the entry or has trimmed it.
+
+**What remains.** The same disk on a spare. It has the evidence of a former member with the only copies that are left, which must be admitted (`admitsReplacedReplicaThatHasOnlyCopies`). Asking the other former member would help only while that runs.
+
+**Cost.** During such an upgrade, a replica with an old or foreign disk and the former member wait for each other, until the replica gets an empty directory.
+
+**Tests.** `UpgradeDuringRepairScenarioTest`. `keepsRecordsIfReplacedReplicaStartsWithFormerDisk` and the search `admission-limit-unrepaired-replicas` are expected to fail.

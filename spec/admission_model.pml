@@ -2,6 +2,7 @@
  * Rule 15, with f = 1: DirectoryAdmission compares the entries of a directory without a log id,
  * which is of the current log or a former one, with those of two replicas. Nothing else proves its
  * log, and the log has passed its epochs. Replicas repair and trim meanwhile, and need not reply.
+ * The node is itself a replica of the layout, except WITH_FORMER_MEMBER.
  */
 #include "promises.pml"
 #include "choice.pml"
@@ -79,11 +80,14 @@ inline remove_reads(offsets) {
 /* EntryComparison.handleReply */
 inline handle_reply(replica, offset) {
   phase == COMPARING && (pendingReads[replica] & BIT(offset)) ->
-  pendingReads[replica] = pendingReads[replica] & ~BIT(offset);
   reportedTrimOffset = trimOffset;
   remove_reads(BELOW(trimOffset));
   if
-  :: !(replicaEntries[replica] & BIT(offset))
+  :: !(replicaEntries[replica] & BIT(offset)) ->
+#if defined(WITH_FORMER_MEMBER) || defined(MUTANT_RULE_15_ABSENCE_ADMITS_REPLICA)
+    pendingReads[replica] = pendingReads[replica] & ~BIT(offset);
+#endif
+    skip
   :: replicaEntries[replica] & DIFFERENT_ENTRIES & BIT(offset) ->
     phase = REFUSED;
     REACH(WITNESS_REFUSAL_BEHIND_EMPTY_TAIL, firstSample == 0 && confirmedEntries == (ALL_OFFSETS & ~BIT(0)))

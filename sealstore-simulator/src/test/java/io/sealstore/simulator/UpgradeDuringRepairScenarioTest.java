@@ -31,9 +31,6 @@ class UpgradeDuringRepairScenarioTest {
           ClusterSpec.of(1, 1, 1, /* spareCount= */ 1).withSettings(NodeSettings.DEFAULT));
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-former-disk-admitted-during-repair.md",
-      withExceptions = AssertionFailedError.class)
   void keepsRecordsIfReplicaStartsWithFormerDisk() throws IOException {
     SimulatedDirectory formerDirectory = createFormerDirectory();
     stopAfterReplacing("storage-1");

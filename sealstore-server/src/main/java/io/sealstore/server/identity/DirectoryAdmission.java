@@ -146,10 +146,7 @@ final class DirectoryAdmission {
         entries -> {
           if (contents != null && layout.epoch() == context.layouts().getLayout().epoch()) {
             List<String> replicaIds =
-                Membership.of(layout).getReplicas().stream()
-                    .map(Member::nodeId)
-                    .filter(nodeId -> !nodeId.equals(environment.getSelf().nodeId()))
-                    .toList();
+                Membership.of(layout).getReplicas().stream().map(Member::nodeId).toList();
             comparison = new EntryComparison(environment, replicaIds, sampleEpoch, entries);
             firstSample = samples.isEmpty() ? null : samples.getFirst();
             comparison.sendReads();

@@ -21,6 +21,12 @@ final class EntryComparison {
   private final Environment environment;
   private final long epoch;
 
+  /**
+   * A replica's directory that the layout does not name is a failed disk, so another node has each
+   * of its entries. Any other directory may have the only copy that is left.
+   */
+  private final boolean isReplica;
+
   /** One request for each entry and replica, because a reply can omit all but the first entry. */
   private final Map<Long, Read> pendingReadsByRequestId = new TreeMap<>();
 
@@ -36,7 +42,9 @@ final class EntryComparison {
       Map<Long, byte[]> entriesByOffset) {
     this.environment = environment;
     this.epoch = epoch;
-    for (String nodeId : replicaIds) {
+    String selfId = environment.getSelf().nodeId();
+    this.isReplica = replicaIds.contains(selfId);
+    for (String nodeId : replicaIds.stream().filter(id -> !id.equals(selfId)).toList()) {
       entriesByOffset.forEach((offset, entry) ->
           pendingReadsByRequestId.put(
               environment.createRequestId(), new Read(nodeId, offset, entry)));
@@ -52,11 +60,14 @@ final class EntryComparison {
 
   /** Throws {@link IncompatibleDiskException} if the entry differs. */
   void handleReply(StoredEntries reply) {
-    Read read = pendingReadsByRequestId.remove(reply.requestId());
+    Read read = pendingReadsByRequestId.get(reply.requestId());
     trimOffset = Math.max(trimOffset, reply.trimOffset());
     // No node reads a trimmed offset, so a silent replica need not answer for one.
     pendingReadsByRequestId.values().removeIf(pending -> pending.offset() < reply.trimOffset());
     if (read == null || reply.entries().getFirst().length == 0) {
+      if (!isReplica) {
+        pendingReadsByRequestId.remove(reply.requestId());
+      }
       return;
     }
     if (!Arrays.equals(reply.entries().getFirst(), read.expectedEntry())) {
