@@ -1,0 +1,127 @@
+package io.sealstore.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.ReaderMessage.ClockReply;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.Host;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.SimulationFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The cluster of spec/clock_model.pml: node-2 is down, and all others but node-0 are suspended. */
+class JointSuspensionScenarioTest {
+  private static final Key HOLD = Key.of("hold", "1");
+  private static final Duration TIME_TO_LIVE = Duration.ofSeconds(4);
+  private static final Duration SUSPENSION = Duration.ofSeconds(5);
+  private static final List<Role> LOG_ROLES = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
+  private static final List<Topology.Node> NODES =
+      List.of(
+          new Topology.Node("node-0", LOG_ROLES, "node-0", 0),
+          new Topology.Node("node-1", LOG_ROLES, "node-1", 0),
+          new Topology.Node("node-2", LOG_ROLES, "node-2", 0),
+          new Topology.Node("gateway", List.of(Role.GATEWAY), "gateway", 0),
+          new Topology.Node("reader", List.of(Role.READER), "reader", 0));
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1,
+          ClusterSpec.of(1, 1, 1, 0)
+              .withSettings(NodeSettings.DEFAULT)
+              .withTopology(new Topology("simulated", 1, 1, 1, NODES)));
+
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+  private final List<Host> suspendedHosts =
+      Stream.of("node-1", "gateway", "reader").map(cluster.getNetwork()::getHost).toList();
+
+  @BeforeEach
+  void killLayoutServer() {
+    cluster.getNode("node-2").kill();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(hasHold()).isFalse();
+  }
+
+  /** The two remaining layout servers differ by too much to decide a round. */
+  @Test
+  @ExpectedToFail("journal/bug-joint-suspension-undetected.md")
+  void keepsTimeToLiveIfSuspensionFollowsUndecidedRounds() {
+    cluster.getNetwork().getHost("node-1").setWallClockError(Duration.ofMillis(-200));
+    cluster.runFor(Duration.ofSeconds(2));
+    suspendHosts(SUSPENSION);
+
+    checkTimeToLive(/* silence= */ Duration.ofMillis(300));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-joint-suspension-undetected.md")
+  void keepsTimeToLiveOfHoldThatFollowsLateReplyOfRunningHost() {
+    suspendHosts(SUSPENSION);
+    dropRepliesOfRunningHost(SUSPENSION);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joint-suspension-undetected.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveAfterSuspensionOfUnderOneSecond() {
+    suspendHosts(Duration.ofMillis(800));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  private void suspendHosts(Duration duration) {
+    suspendedHosts.forEach(host -> requireNonNull(host.findProcess()).suspend());
+    cluster.runFor(duration);
+    for (Host host : suspendedHosts) {
+      host.setWallClockError(duration.negated());
+      requireNonNull(host.findProcess()).resume();
+    }
+  }
+
+  private void dropRepliesOfRunningHost(Duration duration) {
+    MessageRule replies =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                sent -> sent.message() instanceof ClockReply && sent.senderId().equals("node-0"));
+    cluster.runFor(duration);
+    replies.dropMessages();
+  }
+
+  /** The hold is sent at the start of the running host's {@code silence}. */
+  private void checkTimeToLive(Duration silence) {
+    var commit =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE));
+    dropRepliesOfRunningHost(silence);
+    cluster.waitForResult(commit);
+    suspendedHosts.forEach(host -> host.setWallClockError(Duration.ZERO));
+
+    cluster.runFor(TIME_TO_LIVE.minus(silence).minusMillis(300));
+    assertThat(hasHold()).isTrue();
+  }
+
+  private boolean hasHold() {
+    return cluster.waitForResult(client.runReadOnly(view -> view.get(HOLD))).value().isPresent();
+  }
+}
