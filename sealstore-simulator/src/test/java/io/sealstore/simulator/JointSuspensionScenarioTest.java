@@ -57,7 +57,6 @@ class JointSuspensionScenarioTest {
 
   /** The two remaining layout servers differ by too much to decide a round. */
   @Test
-  @ExpectedToFail("journal/bug-joint-suspension-undetected.md")
   void keepsTimeToLiveIfSuspensionFollowsUndecidedRounds() {
     cluster.getNetwork().getHost("node-1").setWallClockError(Duration.ofMillis(-200));
     cluster.runFor(Duration.ofSeconds(2));
@@ -67,7 +66,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-joint-suspension-undetected.md")
   void keepsTimeToLiveOfHoldThatFollowsLateReplyOfRunningHost() {
     suspendHosts(SUSPENSION);
     dropRepliesOfRunningHost(SUSPENSION);

@@ -58,6 +58,9 @@ public final class ClusterClock {
   private @Nullable TimeBounds bounds;
   private @Nullable TimeBounds decidedBounds;
 
+  /** The start of the last round that most sources have answered, whether or not they agreed. */
+  private long majorityStartNanos = Long.MIN_VALUE;
+
   /** The log time minus the monotonic clock. */
   private long logOffsetMillis;
 
@@ -236,6 +239,9 @@ public final class ClusterClock {
     }
     round.addReading(reply.nodeId(), reply.wallClockMillis(), checkNanos);
     TimeBounds sourceBounds = round.findSourceBounds();
+    if (sourceBounds != null) {
+      majorityStartNanos = Math.max(majorityStartNanos, round.startNanos);
+    }
     if (sourceBounds != null
         && (sourceBounds.computeSpreadMillis() <= MAX_SPREAD_MILLIS || round.isConclusive())) {
       rounds.removeIf(earlier -> earlier.number <= round.number);
@@ -276,10 +282,12 @@ public final class ClusterClock {
     boolean isConfirmed =
         decidedBounds != null
             && median.computeDistanceMillis(decidedBounds) <= MAX_DIVERGENCE_MILLIS;
-    if (isConfirmed
-        && !round.hasAllMembers()
-        && checkNanos - requireNonNull(decidedBounds).startNanos() < CONFIRMATION_DELAY_NANOS) {
-      return;
+    if (isConfirmed && !round.hasAllMembers()) {
+      long waitStartNanos =
+          sourceBounds == null ? majorityStartNanos : requireNonNull(decidedBounds).startNanos();
+      if (checkNanos - waitStartNanos < CONFIRMATION_DELAY_NANOS) {
+        return;
+      }
     }
     if (!round.sources.hasStandInMajority()) {
       TimeBounds voterBounds = round.computeVoterBounds(errors);

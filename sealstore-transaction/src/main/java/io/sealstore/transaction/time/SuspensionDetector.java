@@ -12,8 +12,11 @@ import java.util.Map;
  * RunTimeClock run time}, so one node's reply suffices, whatever the others say.
  */
 final class SuspensionDetector {
-  /** One monotonic clock may run this many times as fast as another. */
-  private static final int MAX_RATE_RATIO = 2;
+  /**
+   * One monotonic clock may run this many times as fast as another. A false detection only delays
+   * expiry.
+   */
+  private static final double MAX_RATE_RATIO = 1.1;
 
   private final long minSuspensionMillis;
   private final Map<String, ClockReply> lastRepliesByNodeId = new HashMap<>();

@@ -1,0 +1,123 @@
+/*
+ * Rule 13, with f = 1: the ClusterClock of a gateway bounds the time for a time to live. Of the three
+ * layout servers, one is down, one keeps running, and one is suspended together with the gateway and
+ * the reader, whose clocks all stop. These three are most of the five clocks. A unit of time is 0.5 s,
+ * and a round takes none.
+ */
+#include "promises.pml"
+#include "choice.pml"
+
+#define MAX_TIME 16
+#define MAX_DIVERGENCE 2
+#define CONFIRMATION_DELAY 1
+#ifdef MUTANT_RULE_13_SILENCE_HIDES_SUSPENSION
+#define MAX_RATE_PERCENT 200
+#else
+#define MAX_RATE_PERCENT 110
+#endif
+#define JUMP 8
+#ifndef SILENCE_LIMIT /* every round from this long after its last reply gets one from the running server */
+#define SILENCE_LIMIT CONFIRMATION_DELAY
+#endif
+#ifdef WITH_SHORT_SUSPENSION
+#define SUSPENSION MAX_DIVERGENCE
+#else
+#define SUSPENSION (MAX_DIVERGENCE + CONFIRMATION_DELAY + 1)
+#endif
+
+hidden byte no_early_expiry;        /* a time to live is added to a time that has not passed */
+hidden byte jump_delays_no_expiry;  /* one clock's jump is not taken for a suspension of the others */
+
+byte trueTime;  /* also the run time of the running server */
+byte localTime; /* the clocks of the suspended hosts */
+byte runningError;
+#define runningClock (trueTime + runningError) /* never behind localTime */
+
+bool hasDecidedBounds = true; /* their continuation is localTime */
+byte decidedStartTime;
+byte majorityStartTime;
+byte lastReplyTime, lastReplyRunTime;
+
+inline advance_time() {
+  trueTime < MAX_TIME && localTime - lastReplyTime < SILENCE_LIMIT ->
+  trueTime++;
+  localTime++
+}
+
+inline suspend_hosts() {
+  localTime == trueTime && runningError != JUMP && trueTime + SUSPENSION <= MAX_TIME ->
+  trueTime = trueTime + SUSPENSION
+}
+
+/* An error of 1 is drift, which only keeps the rounds undecided. */
+inline set_running_error(error) {
+  error != JUMP || localTime == trueTime ->
+  runningError = error
+}
+
+inline update_bounds(latestTime, hasRunningReply) {
+#ifdef WITH_WRITES_ONLY_AFTER_REPLY
+  CHECK(no_early_expiry, latestTime >= trueTime || !hasRunningReply);
+#else
+  CHECK(no_early_expiry, latestTime >= trueTime);
+#endif
+  CHECK(jump_delays_no_expiry, latestTime <= trueTime + MAX_DIVERGENCE)
+}
+
+#define HAS_WAITED_SINCE(time) (localTime - (time) >= CONFIRMATION_DELAY)
+#if defined(MUTANT_RULE_13_CONFIRMATION_WITHOUT_DELAY)
+#define HAS_WAITED true
+#elif defined(MUTANT_RULE_13_DELAY_ONLY_AFTER_DECIDED_ROUND)
+#define HAS_WAITED HAS_WAITED_SINCE(decidedStartTime)
+#else
+#define HAS_WAITED HAS_WAITED_SINCE(majorityStartTime)
+#endif
+
+/* evaluateUndecidedRound without source bounds. The median is localTime, so it confirms any decided bounds. */
+inline finish_round_without_running_server() {
+  hasDecidedBounds && localTime - lastReplyTime < SILENCE_LIMIT && HAS_WAITED ->
+  update_bounds(localTime, false)
+}
+
+/* SuspensionDetector.checkReply */
+inline detect_suspension(runTime) {
+#ifndef MUTANT_RULE_13_SUSPENSION_NOT_DETECTED
+  hasDecidedBounds = hasDecidedBounds &&
+    runTime - lastReplyRunTime <= MAX_RATE_PERCENT * (localTime - lastReplyTime) / 100 + MAX_DIVERGENCE;
+#endif
+  lastReplyTime = localTime;
+  lastReplyRunTime = runTime
+}
+
+inline finish_round() {
+#ifdef MUTANT_RULE_13_CLOCK_AS_RUN_TIME
+  detect_suspension(runningClock);
+#else
+  detect_suspension(trueTime);
+#endif
+  majorityStartTime = localTime;
+  if
+  :: runningClock == localTime ->
+    hasDecidedBounds = true;
+    decidedStartTime = localTime;
+    update_bounds(localTime, true)
+  :: runningClock != localTime && !hasDecidedBounds ->
+    update_bounds(runningClock, true);
+    REACH(WITNESS_BOUNDS_AFTER_SUSPENSION, localTime < trueTime)
+  :: runningClock != localTime && hasDecidedBounds && HAS_WAITED_SINCE(decidedStartTime) ->
+    update_bounds(localTime, true);
+    REACH(WITNESS_CONFIRMATION_AGAINST_JUMP, runningError == JUMP)
+  :: else
+  fi
+}
+
+active proctype gateway() {
+  do
+  STEP(advance_time())
+  STEP(suspend_hosts())
+  ANY(2, set_running_error)
+  STEP(set_running_error(JUMP))
+  STEP(finish_round_without_running_server())
+  STEP(finish_round())
+  od
+}
