@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A purchase with conditions on two shards requires an empty range, which has overdue holds. */
 class SplitRangeExpiryScenarioTest {
@@ -37,7 +36,6 @@ class SplitRangeExpiryScenarioTest {
   private final MessageRule lastDeletes = holdDeletes(LAST_HOLD);
 
   @Test
-  @ExpectedToFail("journal/bug-split-range-fails-on-second-overdue-hold.md")
   void waitsForOverdueHoldBehindAnother() {
     commitOverdueHolds();
 

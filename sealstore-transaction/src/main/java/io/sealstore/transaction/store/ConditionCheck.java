@@ -178,7 +178,10 @@ public final class ConditionCheck {
             });
   }
 
-  /** Adds a mismatch and returns false if {@code record} violates {@code condition}. */
+  /**
+   * Adds a mismatch if {@code record} is the first that violates {@code condition}, and returns
+   * whether to continue.
+   */
   private boolean compareRangeRecord(RecordStore store, Condition condition, long record) {
     KeySlice key = new KeySlice().wrapRecord(record);
     long write = store.getUndoLog().findLastWrite(record, key, snapshot);
@@ -188,12 +191,18 @@ public final class ConditionCheck {
             || (condition.kind() == Condition.Kind.EMPTY_RANGE
                 ? Records.isTombstone(write)
                 : Records.getVersion(write) <= condition.version());
-    if (!isMatch) {
-      long expiryMillis =
-          Records.isTombstone(write) ? Mutation.NO_EXPIRY : Records.getExpiryMillis(write);
+    if (isMatch) {
+      return true;
+    }
+    long expiryMillis =
+        Records.isTombstone(write) ? Mutation.NO_EXPIRY : Records.getExpiryMillis(write);
+    if (mismatches.isEmpty() || mismatches.getLast().index() != conditionIndex) {
       var version = new VersionedValue(Records.getVersion(write), KeySlice.NO_BYTES, expiryMillis);
       mismatches.add(new Mismatch(conditionIndex, version, false));
     }
-    return isMatch;
+    // If this record has expired, the gateway compares once more, and must meet no overdue one.
+    return condition.kind() == Condition.Kind.EMPTY_RANGE
+        && expiryMillis != Mutation.NO_EXPIRY
+        && Records.getVersion(record) > snapshot;
   }
 }

@@ -1,0 +1,180 @@
+/*
+ * Rule 13: one call reads two holds of one partition, whose reader can be behind and whose deletes
+ * can be late. No result may contain a hold that existed and was overdue when the call began. Each
+ * hold is written once, before it is overdue. The gateway and the reader know the time.
+ */
+#include "promises.pml"
+#include "choice.pml"
+
+#define HOLD_COUNT 2
+#define BIT(index) (1 << (index))
+#define FIRST_OF(holds) ((holds) & -(holds))
+
+hidden byte no_overdue_result;
+
+/* Sets of holds. */
+byte holdsAt[2 * HOLD_COUNT + 1]; /* by position */
+byte writtenHolds;
+byte overdueHolds;
+byte startOverdueHolds; /* those of the call's start */
+
+byte releasedPosition;
+byte appliedPosition;
+#define readerHolds holdsAt[appliedPosition]
+
+/* ExpirySweeper.overdueMillis is not 0. */
+bool hasOverdueRecord;
+#define WITHHOLDS(holds) (hasOverdueRecord && (readerHolds & overdueHolds & (holds)) != 0)
+
+byte reportPosition; /* of the reader's last report to the gateway */
+
+inline append_entry(holds) {
+  holdsAt[releasedPosition + 1] = holds;
+  releasedPosition++
+}
+
+inline write_hold(index) {
+  !(writtenHolds & BIT(index)) ->
+  writtenHolds = writtenHolds | BIT(index);
+  append_entry(holdsAt[releasedPosition] | BIT(index))
+}
+
+/* Includes the reader's next round of clock readings. */
+inline pass_overdue_time(index) {
+  writtenHolds & ~overdueHolds & BIT(index) ->
+  overdueHolds = overdueHolds | BIT(index);
+  hasOverdueRecord = (readerHolds & overdueHolds) != 0
+}
+
+inline delete_hold(index) {
+  holdsAt[releasedPosition] & overdueHolds & BIT(index) ->
+  append_entry(holdsAt[releasedPosition] & ~BIT(index))
+}
+
+inline apply_entry() {
+  appliedPosition < releasedPosition ->
+  appliedPosition++;
+#ifndef MUTANT_RULE_13_OVERDUE_ONLY_AFTER_ROUND
+  hasOverdueRecord = hasOverdueRecord || (readerHolds & overdueHolds) != 0
+#endif
+}
+
+active proctype cluster() {
+  do
+  ANY(HOLD_COUNT, write_hold)
+  ANY(HOLD_COUNT, pass_overdue_time)
+  ANY(HOLD_COUNT, delete_hold)
+  STEP(apply_entry())
+  STEP(reportPosition = appliedPosition)
+  od
+}
+
+inline return_holds(holds) {
+  CHECK(no_overdue_result, ((holds) & startOverdueHolds) == 0)
+}
+
+/* A condition may fail if any compared snapshot had a hold that was not overdue at the start. */
+inline report_comparison(holds, earlierHolds) {
+  CHECK(no_overdue_result, holds == 0 || ((holds | earlierHolds) & ~startOverdueHolds) != 0)
+}
+
+inline pass_barrier() {
+  snapshot = releasedPosition
+}
+
+/* OverdueReads judges by the reader's newest state, and the reply is of the fixed snapshot. */
+inline read_at_snapshot(trackedHolds) {
+  d_step { appliedPosition >= snapshot && !WITHHOLDS(trackedHolds) -> reply = holdsAt[snapshot] }
+}
+
+/* The reader chooses the snapshot. */
+inline read_one_shard(trackedHolds) {
+  pass_barrier();
+  d_step { appliedPosition >= snapshot && !WITHHOLDS(trackedHolds) -> reply = readerHolds }
+}
+
+/* OverdueGuard.routeRead */
+inline read_two_shards() {
+  pass_barrier();
+  read_at_snapshot(writtenHolds);
+#ifndef MUTANT_RULE_13_SPLIT_READ_NOT_REPEATED
+  if
+  :: reply & overdueHolds ->
+    pass_barrier();
+    read_at_snapshot(writtenHolds)
+  :: else
+  fi;
+#endif
+  return_holds(reply)
+}
+
+/* A read of another shard has fixed the snapshot. OverdueRecords allows one repeat for each hold. */
+inline read_later() {
+  d_step { pass_barrier(); repeatableHolds = overdueHolds }
+  do
+  :: read_at_snapshot(writtenHolds);
+    if
+#ifndef MUTANT_RULE_13_LATER_READ_NOT_REPEATED
+    :: reply & repeatableHolds ->
+      repeatableHolds = repeatableHolds & ~reply;
+      hasRepeated = true;
+#ifndef MUTANT_RULE_13_REPEAT_WITHOUT_BARRIER
+      pass_barrier()
+#endif
+#endif
+    :: else -> break
+    fi
+  od;
+  return_holds(reply);
+  REACH(WITNESS_REPEATED_ATTEMPT, hasRepeated && reply != 0)
+}
+
+/* OverdueGuard.awaitDeletes. No reader withholds a page of a table scan. */
+inline scan_table() {
+#ifndef MUTANT_RULE_13_REPORT_BEFORE_BARRIER
+  pass_barrier();
+#endif
+  reportPosition >= snapshot && (holdsAt[reportPosition] & startOverdueHolds) == 0;
+  read_one_shard(0);
+  return_holds(reply);
+  REACH(WITNESS_SCAN_BESIDE_LATE_DELETE, startOverdueHolds != 0 && (reply & overdueHolds) != 0)
+}
+
+/* The holds that ConditionCheck tracks in a range that must be empty, and has `holds` at the snapshot. */
+#if defined(MUTANT_RULE_13_RANGE_NOT_TRACKED)
+#define TRACKED_IN_RANGE(holds) 0
+#elif defined(MUTANT_RULE_13_RANGE_ENDS_AT_DELETED_MISMATCH)
+#define TRACKED_IN_RANGE(holds) FIRST_OF(holds)
+#else
+#define TRACKED_IN_RANGE(holds) FIRST_OF((holds) & readerHolds)
+#endif
+
+/* ConditionChecker.handleMismatches. The first hold is the mismatch. */
+inline compare_two_shards() {
+  pass_barrier();
+  read_at_snapshot(TRACKED_IN_RANGE(holdsAt[snapshot]));
+  if
+  :: FIRST_OF(reply) & overdueHolds ->
+    earlierReply = reply;
+    hasRepeated = true;
+    pass_barrier();
+    read_at_snapshot(TRACKED_IN_RANGE(holdsAt[snapshot]))
+  :: else
+  fi;
+  report_comparison(reply, earlierReply);
+  REACH(WITNESS_REPEATED_COMPARISON, hasRepeated && reply == 0)
+}
+
+active proctype call() {
+  byte snapshot, reply, earlierReply, repeatableHolds;
+  bool hasRepeated;
+  startOverdueHolds = overdueHolds;
+  if
+  :: read_one_shard(writtenHolds); return_holds(reply)
+  :: read_one_shard(TRACKED_IN_RANGE(readerHolds)); report_comparison(reply, 0)
+  :: read_two_shards()
+  :: read_later()
+  :: scan_table()
+  :: compare_two_shards()
+  fi
+}
