@@ -224,6 +224,66 @@ class ClientTest(unittest.TestCase):
             idempotency_key=IdempotencyKey(self.partition),
         )
 
+    def read_absent_keys(self, tx, key_count, sort_key_size=5):
+        for start in range(0, key_count, 1000):
+            tx.get_all([self.create_key(f"{index:0{sort_key_size}}") for index in range(start, start + 1000)])
+
+    @unittest.expectedFailure  # python-read-only-function-refused
+    def test_validates_more_reads_than_commit_allows(self):
+        def read_outdated_value(tx):
+            self.read_absent_keys(tx, 21_000)
+            value = tx.get(self.seat)
+            if concurrent_values:
+                self.put_value(self.seat, concurrent_values.pop(0))
+            return value
+
+        for key in (None, IdempotencyKey(self.partition)):
+            self.delete_record(self.seat)
+            concurrent_values = ["held", "sold"]
+            # The last attempt follows a reservation, which has the limits of a commit too.
+            with mock.patch("sealstore._contention.STARVATION_LOSS_COUNT", 2):
+                self.assertEqual(self.client.run_transaction(read_outdated_value, idempotency_key=key).value, b"sold")
+        self.client.run_transaction(lambda tx: tx.delete(self.seat), idempotency_key=key)
+        self.assertTrue(self.client.run_transaction(read_outdated_value, idempotency_key=key).is_duplicate)
+        with self.assertRaisesRegex(NotAppliedError, "invalid_request"):
+            self.client.run_transaction(lambda tx: (read_outdated_value(tx), tx.put(self.seat, "")))
+
+    @unittest.expectedFailure  # python-read-only-function-refused
+    def test_validates_larger_reads_than_request_allows(self):
+        self.client.run_transaction(lambda tx: self.read_absent_keys(tx, 17_000, sort_key_size=1000))
+
+    @unittest.expectedFailure  # python-read-only-function-refused
+    def test_detects_record_that_is_absent_only_while_its_page_is_validated(self):
+        def move_record(source, target):
+            self.client.run_transaction(lambda tx: (tx.delete(source), tx.put(target, "sold")))
+
+        def read_both_keys(tx):
+            is_first_attempt = next(attempt_indices) == 0
+            first_value = tx.get(first_key)
+            self.read_absent_keys(tx, 21_000)
+            if is_first_attempt:
+                move_record(last_key, first_key)
+            last_value = tx.get(last_key)
+            if is_first_attempt:
+                move_record(first_key, last_key)
+            return {first_value, last_value}
+
+        def move_record_after_page(forward):
+            reply = forward()
+            move_record(last_key, first_key)
+            return reply
+
+        first_key, last_key, attempt_indices = self.create_key("first"), self.create_key("last"), itertools.count()
+        self.put_value(last_key, "sold")
+        client = self.connect_with_faults([move_record_after_page])
+        self.assertEqual(client.run_transaction(read_both_keys).value, {None, b"sold"})
+
+    @unittest.expectedFailure  # python-read-only-scan-refused
+    def test_scans_several_pages_with_read_only_access(self):
+        self.fill_partition(1001)
+        client = self.connect_with_faults(itertools.repeat(lambda _: create_refusal(403, "permission_denied")))
+        self.assertEqual(len(client.run_transaction(lambda tx: tx.scan("python-test", self.partition)).value), 1001)
+
     def test_reads_expiry_time_after_year_9999(self):
         last_time = datetime.max.replace(tzinfo=timezone.utc)
         self.client.run_transaction(lambda tx: tx.put(self.seat, "held", last_time))
