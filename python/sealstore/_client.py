@@ -13,7 +13,7 @@ from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways, create_tls_context
 from ._log import KnownLog
 from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
-from ._transaction import Transaction
+from ._transaction import CONDITION_PAGE_SIZE, Transaction
 from ._values import IdempotencyKey, Json, Key, Record, Result, T
 from ._values import convert_to_millis, decode_bytes, decode_key, encode_bytes, encode_key
 
@@ -21,6 +21,9 @@ CONFLICT_REASONS = ("condition_failed", "conflict")
 
 # The gateway gives these before it compares the conditions.
 INVALID_WRITE_REASONS = ("invalid_request", "body_too_large")
+
+# A gateway refuses a commit with more.
+MAX_CONDITION_COUNT = 20_000
 
 # The largest keys of one page stay below the size limit of a transaction.
 DELETION_PAGE_SIZE = 2048
@@ -68,7 +71,7 @@ class Client:
 
     def get_records(self, keys: Sequence[Key]) -> list[Record | None]:
         """Reads up to 1,000 keys at one current snapshot. None stands for an absent record."""
-        return read_records(self._gateways, keys, Deadline(self._timeout_seconds))
+        return read_records(self._gateways, keys, Deadline(self._timeout_seconds))[0]
 
     def get_counter(self, key: Key) -> int:
         reply = self._gateways.send_request("read", {"counters": [encode_key(key)]}, Deadline(self._timeout_seconds))
@@ -165,13 +168,15 @@ class Client:
     ) -> Result[T] | BaseException:
         """Returns the result, or the exception that follows from current reads."""
         contender = Contender(self._gateways, deadline, key)
+        conflict_keys: set[Key | None] = set()
         while True:
-            transaction = Transaction(self._gateways, self._known_log, deadline)
+            transaction = Transaction(self._gateways, self._known_log, deadline, conflict_keys)
             try:
                 return self._run_attempt(function, transaction, contender, key, deadline)
             except NotAppliedError as error:
                 if error.reason not in CONFLICT_REASONS and not is_queue_refusal(error):
                     raise
+                conflict_keys.add(error.key)
                 contender.wait_for_retry(transaction, error)
 
     def _run_attempt(
@@ -231,20 +236,45 @@ class Client:
         """Raises NotAppliedError if a read is outdated. Returns the reply of the commit that used key, if any."""
         if key is None and transaction._snapshot_count <= 1:
             return None
+        conditions, fields, reply = transaction._encode_conditions(), encode_idempotency_key(key) | turn_field, None
+        needs_pages = len(conditions) > MAX_CONDITION_COUNT
+        if not needs_pages:
+            try:
+                reply = self._compare_conditions(conditions, transaction._find_last_read(), fields, deadline)
+            except NotAppliedError as error:
+                if error.reason not in INVALID_WRITE_REASONS or len(conditions) <= CONDITION_PAGE_SIZE:
+                    raise
+                needs_pages = True
+        if needs_pages:
+            reply = self._validate_pages(transaction, fields, deadline)
+        if reply is None and transaction._snapshot_count > 1:
+            self._known_log.check_id(transaction._log_id, self._known_log.fetch_id(deadline))
+        return reply
+
+    def _validate_pages(self, transaction: Transaction, key_fields: Json, deadline: Deadline) -> Json | None:
+        """Each condition holds from its read until its page, so all of them hold at the first page."""
+        transaction._has_paged_validation = True
+        conditions = transaction._encode_interval_conditions()
+        reply = self._compare_conditions(conditions[:CONDITION_PAGE_SIZE], None, key_fields, deadline)
+        if reply is None:
+            for start in range(CONDITION_PAGE_SIZE, len(conditions), CONDITION_PAGE_SIZE):
+                self._compare_conditions(conditions[start : start + CONDITION_PAGE_SIZE], None, {}, deadline)
+        return reply
+
+    def _compare_conditions(
+        self, conditions: list[Json], last_read: tuple[Key, int] | None, key_fields: Json, deadline: Deadline
+    ) -> Json | None:
+        """Raises NotAppliedError if a condition fails. last_read, if any, has the key and version of the last one."""
         # The last condition always fails, so nothing is written. The error has its key's version, and any other that fails.
-        conditions, last_read = transaction._encode_conditions(), transaction._find_last_read()
-        if last_read is not None:
-            conditions.pop()
         last_key, last_version = last_read or (ABSENT_KEY, None)
-        conditions.append({"key": encode_key(last_key), "version": FAILING_VERSION})
-        request = {"conditions": conditions, "deletes": [encode_key(ABSENT_KEY)], **encode_idempotency_key(key)}
+        failing_condition = {"key": encode_key(last_key), "version": FAILING_VERSION}
+        conditions = (conditions if last_read is None else conditions[:-1]) + [failing_condition]
+        request = {"conditions": conditions, "deletes": [encode_key(ABSENT_KEY)], **key_fields}
         try:
-            return self._gateways.send_request("commit", request | turn_field, deadline)
+            return self._gateways.send_request("commit", request, deadline)
         except NotAppliedError as error:
             if error.key != last_key or len(error.failed_versions) != 1 or last_version not in (None, *error.failed_versions):
                 raise
-        if transaction._snapshot_count > 1:
-            self._known_log.check_id(transaction._log_id, self._known_log.fetch_id(deadline))
         return None
 
 

@@ -8,11 +8,12 @@ from ._values import Json, Key, Record, decode_record, encode_bytes, encode_key
 MAX_PAGE_SIZE = 1000
 
 
-def read_records(gateways: Gateways, keys: Sequence[Key], deadline: Deadline) -> list[Record | None]:
+def read_records(gateways: Gateways, keys: Sequence[Key], deadline: Deadline) -> tuple[list[Record | None], int]:
+    """Returns the records and the position of their snapshot, which is 0 without keys."""
     if not keys:
-        return []
+        return [], 0
     reply = gateways.send_request("read", {"keys": [encode_key(key) for key in keys]}, deadline)
-    return [decode_record(record) if "value" in record else None for record in reply["records"]]
+    return [decode_record(record) if "value" in record else None for record in reply["records"]], int(reply["position"])
 
 
 def encode_range(prefix: Key) -> Json:
@@ -21,6 +22,16 @@ def encode_range(prefix: Key) -> Json:
         "table": prefix.table,
         "partitionKey": encode_bytes(prefix.partition_key),
         "prefix": encode_bytes(prefix.sort_key),
+    }
+
+
+def encode_closed_range(first_key: Key, last_key: Key) -> Json:
+    """Returns the range from first_key through last_key, which are in one partition."""
+    return {
+        "table": first_key.table,
+        "partitionKey": encode_bytes(first_key.partition_key),
+        "from": encode_bytes(first_key.sort_key),
+        "to": encode_bytes(last_key.sort_key + b"\0"),
     }
 
 

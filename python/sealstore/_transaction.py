@@ -1,27 +1,36 @@
 """One attempt of a transaction: its reads become the conditions of its commit."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from datetime import datetime, timedelta
 
 from ._gateways import Deadline, Gateways
 from ._log import KnownLog
-from ._reads import check_limit, encode_range, read_records, scan_records
+from ._reads import check_limit, encode_closed_range, encode_range, read_records, scan_records
 from ._values import EPOCH, Json, Key, Record, convert_to_bytes, convert_to_millis, encode_bytes, encode_key
 
 # The cluster considers no more written keys of a reservation.
 MAX_CLAIMED_WRITE_COUNT = 32
 
+# The largest ranges of one page stay below 4 MiB, the limit of a request with a heap of 128 MiB.
+CONDITION_PAGE_SIZE = 500
+
 
 class Transaction:
     """The argument of a transaction's function. It reads its own writes, and is not thread-safe."""
 
-    def __init__(self, gateways: Gateways, known_log: KnownLog, deadline: Deadline) -> None:
+    def __init__(
+        self, gateways: Gateways, known_log: KnownLog, deadline: Deadline, conflict_keys: Container[Key | None] = ()
+    ) -> None:
+        """conflict_keys are those on which attempts of the same call have lost."""
+        self._conflict_keys = conflict_keys
         self._gateways = gateways
         self._known_log = known_log
         self._log_id: str | None = None
         self._deadline = deadline
         self._records: dict[Key, Record | None] = {}
+        self._read_positions: dict[Key, int] = {}
         self._snapshot_count = 0
+        self._has_paged_validation = False
         self._range_conditions: list[Json] = []
         self._written_values: dict[Key, bytes | None] = {}
         self._expiry_fields: dict[Key, Json] = {}
@@ -37,7 +46,9 @@ class Transaction:
         missing_keys = [key for key in keys if key not in self._records and key not in self._written_values]
         if missing_keys:
             self._record_log_id()
-        self._records.update(zip(missing_keys, read_records(self._gateways, missing_keys, self._deadline)))
+        records, position = read_records(self._gateways, missing_keys, self._deadline)
+        self._records.update(zip(missing_keys, records))
+        self._read_positions.update(dict.fromkeys(missing_keys, position))
         self._snapshot_count += 1 if missing_keys else 0
         return [self._get_known_value(key) for key in keys]
 
@@ -58,10 +69,8 @@ class Transaction:
         self._record_log_id()
         records, positions = scan_records(self._gateways, start, stored_limit, self._deadline)
         self._snapshot_count += len(positions)
-        covered_range = encode_range(start)
-        if len(records) == stored_limit:
-            covered_range["from"] = covered_range.pop("prefix")
-            covered_range["to"] = encode_bytes(records[-1].key.sort_key + b"\0")
+        is_limited = len(records) == stored_limit
+        covered_range = encode_closed_range(start, records[-1].key) if is_limited else encode_range(start)
         self._range_conditions.append({"range": covered_range, "unchangedSince": str(min(positions))})
         values = {record.key: record.value for record in records} | own_values
         items = [(key, value) for key, value in values.items() if value is not None]
@@ -99,10 +108,23 @@ class Transaction:
         return None if record is None else record.value
 
     def _encode_conditions(self) -> list[Json]:
-        return self._range_conditions + [
-            {"key": encode_key(key), "version": str(record.version if record else 0)}
-            for key, record in self._records.items()
-        ]
+        return self._range_conditions + [self._encode_version(key) for key in self._records]
+
+    def _encode_interval_conditions(self) -> list[Json]:
+        """Returns conditions that fail after any write since their read. Version 0 holds again after a put and a delete."""
+        # Only the first page is reserved, and it ends the turn of a call with an idempotency key.
+        contended = [self._encode_unchanged_key(key) for key in self._records if key in self._conflict_keys]
+        others = [self._encode_unchanged_key(key) for key in self._records if key not in self._conflict_keys]
+        return contended + self._range_conditions + others
+
+    def _encode_version(self, key: Key) -> Json:
+        record = self._records[key]
+        return {"key": encode_key(key), "version": str(record.version if record else 0)}
+
+    def _encode_unchanged_key(self, key: Key) -> Json:
+        if self._records[key] is not None:
+            return self._encode_version(key)
+        return {"range": encode_closed_range(key, key), "unchangedSince": str(self._read_positions[key])}
 
     def _find_last_read(self) -> tuple[Key, int] | None:
         """Returns the key and the version of the last condition, unless that is a range."""
@@ -113,8 +135,12 @@ class Transaction:
     def _encode_claim(self, conflict_key: Key | None) -> Json:
         """Returns the fields of a reservation for an attempt like this one."""
         written_keys = sorted(self._written_values, key=lambda key: key != conflict_key)
+        if self._has_paged_validation:
+            conditions = self._encode_interval_conditions()[:CONDITION_PAGE_SIZE]
+        else:
+            conditions = self._encode_conditions()
         return {
-            "conditions": self._encode_conditions(),
+            "conditions": conditions,
             "keys": [encode_key(key) for key in written_keys[:MAX_CLAIMED_WRITE_COUNT]],
             "counters": [addition["key"] for addition in self._additions[:MAX_CLAIMED_WRITE_COUNT]],
         }

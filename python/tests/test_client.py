@@ -228,7 +228,6 @@ class ClientTest(unittest.TestCase):
         for start in range(0, key_count, 1000):
             tx.get_all([self.create_key(f"{index:0{sort_key_size}}") for index in range(start, start + 1000)])
 
-    @unittest.expectedFailure  # python-read-only-function-refused
     def test_validates_more_reads_than_commit_allows(self):
         def read_outdated_value(tx):
             self.read_absent_keys(tx, 21_000)
@@ -248,11 +247,9 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(NotAppliedError, "invalid_request"):
             self.client.run_transaction(lambda tx: (read_outdated_value(tx), tx.put(self.seat, "")))
 
-    @unittest.expectedFailure  # python-read-only-function-refused
     def test_validates_larger_reads_than_request_allows(self):
-        self.client.run_transaction(lambda tx: self.read_absent_keys(tx, 17_000, sort_key_size=1000))
+        self.client.run_transaction(lambda tx: self.read_absent_keys(tx, 12_000, sort_key_size=1024))
 
-    @unittest.expectedFailure  # python-read-only-function-refused
     def test_detects_record_that_is_absent_only_while_its_page_is_validated(self):
         def move_record(source, target):
             self.client.run_transaction(lambda tx: (tx.delete(source), tx.put(target, "sold")))

@@ -31,7 +31,7 @@ class ContentionTest(unittest.TestCase):
         time.sleep(duration_seconds)
         tx.put(self.hot_key, str(value + 1))
 
-    def run_beside_writers(self, function):
+    def run_beside_writers(self, function, idempotency_key=None):
         """Returns the result of function, and the number of the writers' increments."""
         stop_event = threading.Event()
 
@@ -45,7 +45,7 @@ class ContentionTest(unittest.TestCase):
         with ThreadPoolExecutor(WRITER_COUNT) as executor:
             writers = [executor.submit(run_writer) for _ in range(WRITER_COUNT)]
             try:
-                result = self.client.run_transaction(function)
+                result = self.client.run_transaction(function, idempotency_key=idempotency_key)
             finally:
                 stop_event.set()
             return result, sum(writer.result() for writer in writers)
@@ -105,6 +105,15 @@ class ContentionTest(unittest.TestCase):
         released_ids = {body["reservationId"] for name, body in requests if name == "unreserve"}
         self.assertEqual(bool(released_ids), bool(read_only_ids))
         self.assertLessEqual(released_ids, read_only_ids)
+
+    def test_validates_hot_key_after_more_reads_than_commit_allows(self):
+        def read_keys(tx):
+            for start in range(0, 21_000, 1000):
+                tx.get_all([Key("python-report", self.partition, str(index)) for index in range(start, start + 1000)])
+            tx.get(self.hot_key)
+
+        with mock.patch("sealstore._contention.STARVATION_LOSS_COUNT", 1):
+            self.run_beside_writers(read_keys, IdempotencyKey(self.partition))
 
     def test_ends_turn_before_fence_of_its_idempotency_key(self):
         def read_key(tx):
