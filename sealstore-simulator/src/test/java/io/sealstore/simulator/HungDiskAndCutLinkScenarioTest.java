@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.protocol.message.LayoutMessage.Accept;
 import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -45,6 +46,39 @@ class HungDiskAndCutLinkScenarioTest {
       value = "journal/bug-drain-keeps-epoch-sealed.md",
       withExceptions = AssertionError.class)
   void resumesCommitsAfterFaultsDuringCopies() {
+    SteadyClient client = startClientWithUnreleasedEntry();
+
+    checkChange(client, cluster.holdMessages(CopyEntry.class), "storage-0", List.of("storage-1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-drain-keeps-epoch-sealed.md",
+      withExceptions = AssertionError.class)
+  void resumesCommitsAfterCutFromSourceOfCopies() {
+    SteadyClient client = startClientWithUnreleasedEntry();
+    MessageRule reads =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof ReadEntries && sent.senderId().startsWith("layout-"));
+
+    checkChange(client, reads, "storage-0", List.of("storage-2"));
+  }
+
+  @Test
+  void resumesCommitsAfterCutFromSequencersDuringSeal() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(/* tolerance= */ 1, 1, 1, 0));
+
+    checkChange(
+        startClient(),
+        cluster.holdMessages(Seal.class),
+        "storage-0",
+        List.of("sequencer-0", "sequencer-1"));
+  }
+
+  /** Only storage-2 holds that entry. */
+  private SteadyClient startClientWithUnreleasedEntry() {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(/* tolerance= */ 1, 1, 1, 0));
     SteadyClient client = startClient();
     long epoch = cluster.getLayout().epoch();
@@ -56,8 +90,7 @@ class HungDiskAndCutLinkScenarioTest {
                     && !sent.receiverId().equals("storage-2")
                     && write.epoch() == epoch);
     cluster.waitUntil(() -> !writes.getHeldMessages().isEmpty(), RECOVERY_TIMEOUT);
-
-    checkChange(client, cluster.holdMessages(CopyEntry.class), "storage-0", List.of("storage-1"));
+    return client;
   }
 
   private SteadyClient startClient() {
