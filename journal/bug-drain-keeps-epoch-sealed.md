@@ -10,6 +10,11 @@
 
 The Paxos phases [wait for disks too](bug-slow-layout-disk-blocks-repair.md), but need no such rule: the servers that the controller cannot reach do not wait for it.
 
-**Limit.** The copies after the seal still wait for up to 10 s, if the link is cut only then.
+**The same mistake in the copies.** A link that was cut only after the seal, to the target or the source of a copy, still stopped commits for 11 s. The copies now follow the same rule:
+they do not wait for disks if idle replicas would complete all of them. A replica that is too full for copies, or still opens its files, does not count as idle.
 
-**Test.** `HungDiskAndCutLinkScenarioTest.resumesCommitsAfterFaultsDuringSeal`. `resumesCommitsAfterFaultsDuringCopies` has a gap of 11 s, and is expected to fail.
+**Wrong guess.** A cut from the next sequencers seemed to lead into the same wait. Its test passed without a change.
+
+**Cost.** Only a timeout differs, which the models leave arbitrary. The check scans the remaining copies, so it runs only after a tick without progress.
+
+**Test.** `HungDiskAndCutLinkScenarioTest`.

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * During a planned epoch change, one member's disk hangs and the controller is cut from others.
@@ -42,9 +41,6 @@ class HungDiskAndCutLinkScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-drain-keeps-epoch-sealed.md",
-      withExceptions = AssertionError.class)
   void resumesCommitsAfterFaultsDuringCopies() {
     SteadyClient client = startClientWithUnreleasedEntry();
 
@@ -52,9 +48,6 @@ class HungDiskAndCutLinkScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-drain-keeps-epoch-sealed.md",
-      withExceptions = AssertionError.class)
   void resumesCommitsAfterCutFromSourceOfCopies() {
     SteadyClient client = startClientWithUnreleasedEntry();
     MessageRule reads =

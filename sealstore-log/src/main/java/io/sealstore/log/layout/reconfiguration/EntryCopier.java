@@ -9,6 +9,8 @@ import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,13 +77,32 @@ final class EntryCopier {
     copyRequestId = environment.createRequestId();
     copies.stream()
         .map(Transfer::new)
-        .filter(transfer -> !isComplete(transfer))
+        .filter(transfer -> !isComplete(transfer.offset, transfer.holderIds))
         .forEach(transfer -> unreadTransfers.put(transfer.offset, transfer));
     remainingCountAtLastRetry = unreadTransfers.size();
   }
 
   int getRemainingCount() {
     return unreadTransfers.size() + unwrittenTransfers.size();
+  }
+
+  /**
+   * Returns whether each remaining transfer needs only the nodes that {@code listNodeIds} returns
+   * for an offset of its stripe, as its source and as its targets.
+   */
+  boolean canCompleteWith(LongFunction<List<String>> listNodeIds) {
+    Map<Integer, List<String>> nodeIdsByStripe = new HashMap<>();
+    return Stream.concat(unwrittenTransfers.values().stream(), unreadTransfers.values().stream())
+        .allMatch(transfer -> {
+          List<String> nodeIds =
+              nodeIdsByStripe.computeIfAbsent(
+                  Layout.getStripeIndex(transfer.offset, layout.stripes().size()),
+                  _ -> listNodeIds.apply(transfer.offset));
+          Set<String> holderIds = new HashSet<>(transfer.holderIds);
+          holderIds.addAll(nodeIds);
+          return (transfer.entry != null || !Collections.disjoint(transfer.holderIds, nodeIds))
+              && isComplete(transfer.offset, holderIds);
+        });
   }
 
   /** Starts the transfers, or repeats their requests if none has finished since the last call. */
@@ -123,7 +145,7 @@ final class EntryCopier {
       return;
     }
     transfer.holderIds.add(reply.replica().nodeId());
-    if (isComplete(transfer)) {
+    if (isComplete(transfer.offset, transfer.holderIds)) {
       unwrittenTransfers.remove(transfer.offset);
       boolean wasFull = bufferedBytes >= MAX_BUFFERED_BYTES;
       bufferedBytes -= Objects.requireNonNull(transfer.entry).length;
@@ -134,10 +156,10 @@ final class EntryCopier {
   }
 
   /** A stripe of f+1 members may have fewer left after a loss, which counts as a disk fault. */
-  private boolean isComplete(Transfer transfer) {
-    return transfer.holderIds.size() >= layout.getQuorumSize()
-        || layout.getStripe(transfer.offset).getNodeIds().stream()
-            .allMatch(nodeId -> transfer.holderIds.contains(nodeId) || isDeclaredLost.test(nodeId));
+  private boolean isComplete(long offset, Collection<String> holderIds) {
+    return holderIds.size() >= layout.getQuorumSize()
+        || layout.getStripe(offset).getNodeIds().stream()
+            .allMatch(nodeId -> holderIds.contains(nodeId) || isDeclaredLost.test(nodeId));
   }
 
   private void startWrite(Transfer transfer, byte[] entry) {

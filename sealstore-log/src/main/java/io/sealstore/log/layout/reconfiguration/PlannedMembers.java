@@ -141,6 +141,18 @@ final class PlannedMembers {
         .distinct();
   }
 
+  /** Returns those of {@link #listStripeNodeIds} whose disks would not delay a copy. */
+  List<String> listIdleStripeNodeIds(long offset) {
+    return listStripeNodeIds(offset)
+        .filter(nodeId -> {
+          Health health = monitor.getHealth(nodeId);
+          return findIdleReplica(nodeId) != null
+              && health.isStorageReady()
+              && health.disk().acceptsCopies();
+        })
+        .toList();
+  }
+
   /** Returns the storage nodes of the current and of the planned layout. */
   List<String> getStorageNodeIds() {
     return Stream.concat(namedReplicas.stream(), planned.getReplicas().stream())

@@ -171,7 +171,9 @@ final class Reconfiguration {
         case FINISHED, ABORTED -> {}
       }
     } while (phase != previousPhase);
-    if (isPlannedChangeAwaitingDisks()) {
+    // The check scans all remaining copies, so it must not follow each reply.
+    if (environment.getNanoTime() - progressNanos >= settings.tickNanos()
+        && isPlannedChangeAwaitingDisks()) {
       postponeTimeout(Timing.SETTLING_TIME_NANOS);
     }
     if (isVoteAwaitingDisk()) {
@@ -216,7 +218,14 @@ final class Reconfiguration {
     return plan.urgency() != Planner.Urgency.OUTAGE
         && (phase == Phase.SEALING || phase == Phase.COPYING)
         && plannedMembers.hasBusyReplica()
-        && !plannedMembers.isSealAwaitingLink();
+        && !plannedMembers.isSealAwaitingLink()
+        && !areCopiesAwaitingLink();
+  }
+
+  private boolean areCopiesAwaitingLink() {
+    return copier != null
+        && copier.getRemainingCount() > 0
+        && copier.canCompleteWith(plannedMembers::listIdleStripeNodeIds);
   }
 
   private void handleCopied(EntryCopier activeCopier, Copied copied) {
