@@ -8,6 +8,12 @@
 
 **Fix.** The status uses that knowledge too. It says for which disks commits wait, with their remedy.
 
-**What remains.** `available` is false during each such wait. Until a write ends or has taken 10 s, nothing tells a slow disk from one that hangs, and the other choice would call a stopped cluster available for that long.
+**Second fix.** `available` was still false during every wait, which raised the critical alert for as long as the disk was slow. It is now true if the quorum needs only disks that have been completing slow writes,
+and a request has completed within 10 s. The problem stays listed, so the cluster is not healthy.
 
-**Tests.** `SlowQuorumStatusScenarioTest.namesDiskThatCommitsWaitFor`. `reportsClusterAsAvailable` is expected to fail.
+**Cost.** If a slow disk then hangs, `available` becomes false after 10 s instead of 0.5 s.
+
+**What remains.** `available` is false until the disk has completed five writes of over 1 s, and so also in waits for writes of just under 1 s. For the first wait no fix exists: until that write ends, every message
+is the same as with a disk that hangs, and the other choice would call each such outage available for 10 s.
+
+**Tests.** `SlowQuorumStatusScenarioTest`, in which `reportsClusterAsAvailable` is expected to fail.

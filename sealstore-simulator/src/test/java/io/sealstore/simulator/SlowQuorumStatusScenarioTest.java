@@ -40,7 +40,6 @@ class SlowQuorumStatusScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("status-denies-slow-commits")
   void reportsClusterAsAvailableOnceDiskIsKnownToBeSlow() {
     statuses.clear();
 

@@ -109,6 +109,17 @@ public final class ProgressMonitor {
         && clock.getNanoTime() - explainedNanos < settings.silenceTimeoutNanos();
   }
 
+  /**
+   * Returns whether the stall needs only disks that have been completing slow writes, and is too
+   * short for one of them to count as hung.
+   */
+  public boolean isAwaitingOnlySlowDisks() {
+    return isAwaitingDisks()
+        && hasQuorumsWithout(
+            health -> health.isDiskStalled() || (health.isDiskBusy() && !health.isDiskSlow()))
+        && getStallNanos(progressNanos) < Timing.SETTLING_TIME_NANOS;
+  }
+
   /** Returns the stalled gateways that have sent their clients to others. */
   public List<String> listUnavailableGatewayIds() {
     return stalledGatewayIds.stream()

@@ -75,10 +75,11 @@ public final class StatusReporter {
       addLogOutages(layout, problems);
       addServingOutages(problems);
       addIncompleteRestore(problems);
-      if (problems.isEmpty() && progress.isOutage()) {
-        problems.add(describeStall(layout));
-      }
       isAvailable = problems.isEmpty();
+      if (isAvailable && progress.isOutage()) {
+        problems.add(describeStall(layout));
+        isAvailable = progress.isAwaitingOnlySlowDisks();
+      }
       List<Problem> redundancyProblems = redundancy.listProblems(isRefused);
       isFullyReplicated = redundancyProblems.isEmpty();
       addImpairedNodes(problems);
