@@ -33,6 +33,7 @@ byte layoutLog[LAYOUT_NODE_COUNT] = CURRENT;
 byte replicaTrimLog = CURRENT;
 byte spareTrimLog, spareEntryLog;
 bool hasFormerDirectory;
+bool areEntriesUnreadable, isStateUnreadable; /* read errors, which can end at any time */
 
 byte layoutNodeId[LAYOUT_NODE_COUNT] = CURRENT;
 bool isLayoutAdmitted[LAYOUT_NODE_COUNT] = true;
@@ -79,6 +80,15 @@ inline confirm_stored_layout(node) {
   isLayoutAdmitted[node] = true
 }
 
+/* A layout file that is unreadable before the admission could become readable after it. */
+inline repair_unreadable_layout(node) {
+  !isLayoutAdmitted[node] && layoutLog[node] == FORMER && COUNT_START_RECORDS(CURRENT) > TOLERANCE ->
+#ifndef MUTANT_RULE_15_UNREADABLE_LAYOUT_KEPT
+  layoutLog[node] = CURRENT; /* the file is deleted, and the node adopts the others' layout */
+#endif
+  isLayoutAdmitted[node] = true
+}
+
 /* The former log has reached the higher epoch. */
 inline send_layout(sender, receiver) {
   isLayoutAdmitted[sender] && layoutLog[receiver] == CURRENT && IS_DELIVERED(layoutNodeId[sender], layoutNodeId[receiver]) ->
@@ -115,7 +125,8 @@ inline leave_log() {
 
 /* The spare's entries are at positions of the current log if `overlaps`, and otherwise never read. */
 inline admit_directory(overlaps) {
-  !IS_SPARE_OPEN && processId != NO_LOG && (processId == CURRENT || spareTrimLog == NO_LOG) ->
+  !IS_SPARE_OPEN && processId != NO_LOG && (processId == CURRENT || spareTrimLog == NO_LOG) &&
+      !areEntriesUnreadable && !isStateUnreadable ->
   spareEntryLog = spareEntryLog * overlaps;
   if
 #ifndef MUTANT_RULE_15_ENTRIES_NOT_COMPARED
@@ -128,6 +139,24 @@ inline admit_directory(overlaps) {
     storedId = processId
   :: else -> storedId = processId
   fi
+}
+
+inline set_read_errors(entries, state) {
+  areEntriesUnreadable = entries;
+  isStateUnreadable = state
+}
+
+/* What is unreadable can be neither compared nor discarded, so only an equal entry admits. */
+inline admit_unreadable_directory() {
+  !IS_SPARE_OPEN && processId == CURRENT &&
+#if defined(MUTANT_RULE_15_UNREADABLE_ENTRIES_ARE_MISSING)
+      areEntriesUnreadable && !isStateUnreadable -> spareTrimLog = NO_LOG;
+#elif defined(MUTANT_RULE_15_UNREADABLE_STATE_IS_MISSING)
+      isStateUnreadable && !areEntriesUnreadable -> spareEntryLog = NO_LOG; /* no entry overlaps */
+#else
+      isStateUnreadable && !areEntriesUnreadable && spareEntryLog == CURRENT ->
+#endif
+  storedId = processId
 }
 
 inline trim_replicas(senderId, trimLog) {
@@ -194,6 +223,7 @@ active proctype cluster() {
 #endif
   ANY(LAYOUT_NODE_COUNT, mount_former_layout_disk)
   ANY(LAYOUT_NODE_COUNT, confirm_stored_layout)
+  ANY(LAYOUT_NODE_COUNT, repair_unreadable_layout)
   ANY_PAIR(LAYOUT_NODE_COUNT, LAYOUT_NODE_COUNT, send_layout)
   ANY(LAYOUT_NODE_COUNT, answer_spare)
   ANY(2, join_log)
@@ -201,6 +231,8 @@ active proctype cluster() {
   ANY(LAYOUT_NODE_COUNT, join_as_layout_node)
   STEP(leave_as_layout_node())
   ANY(2, admit_directory)
+  ANY_PAIR(2, 2, set_read_errors)
+  STEP(admit_unreadable_directory())
   STEP(spread_spare_trim())
   STEP(serve_spare_entry())
   od
