@@ -8,6 +8,9 @@
 
 **Fix.** After any failed read of its log files, a directory joins only with proof. A replica of epoch 1 had even counted as empty, and now does not.
 
+**Incomplete at first.** That held only if a state file showed the version. With that file damaged or deleted, as its error message advises, the directory still counted as empty.
+This was found by reading, during the fix for [unreadable state files](bug-upgrade-unreadable-state-file.md). No directory with a read error counts as empty now.
+
 **Cost.** Such a spare stays unused until it is restarted without the error, or emptied. `status` names it.
 
-**Test.** `UpgradeScenarioTest.admitsNoFormerDiskWhileItsEntriesAreUnreadable`.
+**Test.** `UpgradeScenarioTest.admitsNoFormerDiskWhileItsEntriesAreUnreadable` and `UnreadableUpgradeScenarioTest.admitsNoFormerDiskWithoutStateWhoseEntriesAreUnreadable`.

@@ -134,7 +134,6 @@ class UnreadableUpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("former-disk-unreadable-at-admission")
   void admitsNoFormerDiskWithoutStateWhoseEntriesAreUnreadable() throws IOException {
     runLog(FormerLogs.TABLE, RECORD_COUNT / 2);
     SimulatedDirectory directory = mountDiskBesideCurrentLog("storage-0");

@@ -70,10 +70,7 @@ public final class OwnerFile {
       return new Reading(logId, 0, null);
     }
     var contents = UnownedContents.read(directory, owner);
-    // A replica of epoch 1 has only its entries to show that it holds a log.
-    boolean mayHoldLog =
-        contents.holdsLog() || (logId == LogIds.LEGACY && contents.storage().hasReadError());
-    return new Reading(logId, 0, mayHoldLog ? contents : null);
+    return new Reading(logId, 0, contents.mayHoldLog() ? contents : null);
   }
 
   /**
@@ -99,7 +96,7 @@ public final class OwnerFile {
     for (StateFile<Contents> copy : copies) {
       copy.delete(directory);
     }
-    if (!UnownedContents.read(directory, owner).holdsLog()) {
+    if (!UnownedContents.read(directory, owner).mayHoldLog()) {
       var _ = tryWrite(directory, logId);
     }
   }

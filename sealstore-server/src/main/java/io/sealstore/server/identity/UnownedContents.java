@@ -20,9 +20,14 @@ record UnownedContents(AcceptorState acceptor, UnopenedStorage storage) {
         new UnopenedStorage(directory, owner));
   }
 
-  /** Returns false if the directory is empty, or has only taken part in a bootstrap. */
-  boolean holdsLog() {
-    return getHighestEpoch() > 0 || storage.getState().trimOffset() > Layout.FIRST_OFFSET;
+  /**
+   * Returns false if the directory is empty, or has only taken part in a bootstrap. A read error
+   * can hide all signs of a log.
+   */
+  boolean mayHoldLog() {
+    return getHighestEpoch() > 0
+        || storage.getState().trimOffset() > Layout.FIRST_OFFSET
+        || storage.hasReadError();
   }
 
   long getHighestEpoch() {
