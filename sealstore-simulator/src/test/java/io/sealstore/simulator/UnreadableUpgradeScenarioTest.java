@@ -38,13 +38,11 @@ class UnreadableUpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("upgrade-unreadable-state-file")
   void servesDespiteUnreadableLayoutFile() throws IOException {
     checkUpgrade("layout-0", LAYOUT_FILE);
   }
 
   @Test
-  @ExpectedToFail("upgrade-unreadable-state-file")
   void servesDespiteBothUnreadableFilesOfOneHost() throws IOException {
     List<Topology.Node> nodes =
         Stream.of("node-0", "node-1", "node-2")
@@ -81,6 +79,20 @@ class UnreadableUpgradeScenarioTest {
     checkRecords();
   }
 
+  @Test
+  void servesAfterReplicaWithoutRecordsIsDeclaredLost() throws IOException {
+    runLog(TABLE, /* recordCount= */ 0);
+    startWithUnreadableFiles("storage-0", STORAGE_FILE);
+    assertThat(cluster.fetchProblemCauses("layout-0"))
+        .anyMatch(cause -> cause.contains("nodes=[storage-0] hold a log"));
+
+    cluster.getNode("storage-0").kill();
+    cluster.declareLost("storage-0");
+
+    cluster.putRecords(TABLE, RECORD_COUNT);
+    checkRecords();
+  }
+
   @ParameterizedTest
   @CsvSource({"layout-0, layout-1, layout", "storage-0, storage-1, storage.state"})
   void keepsFilesThatAreUnreadableOnTwoMembers(String nodeId, String otherId, String fileName)
@@ -88,8 +100,11 @@ class UnreadableUpgradeScenarioTest {
     runLog(TABLE, RECORD_COUNT);
     SimulatedDirectory otherDirectory = makeFilesUnreadable(otherId, fileName);
 
-    startWithUnreadableFiles(nodeId, fileName).endReadErrors();
-    otherDirectory.endReadErrors();
+    List<SimulatedDirectory> directories =
+        List.of(startWithUnreadableFiles(nodeId, fileName), otherDirectory);
+
+    assertThat(directories).allMatch(directory -> directory.listFiles().contains(fileName));
+    directories.forEach(SimulatedDirectory::endReadErrors);
     cluster.runFor(SETTLING_DURATION);
 
     checkRecords();

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -326,9 +325,6 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-upgrade-unreadable-state-file.md",
-      withExceptions = CompletionException.class)
   void servesDespiteUnreadableStateFileAtFirstStart() throws IOException {
     upgradeWithUnreadableStateFile();
 

@@ -3,8 +3,11 @@ package io.sealstore.server.identity;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile;
+import io.sealstore.log.disk.StateFile.UnreadableFileException;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.storage.file.EntryLocation;
+import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.log.storage.file.UnopenedStorage;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
@@ -19,6 +22,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -65,7 +69,13 @@ final class DirectoryAdmission {
   void startChecks() {
     context.health().awaitsAdmission = true;
     addHandler(LayoutQuery.class, layoutCheck::handleQuery);
-    addHandler(StartRecordQuery.class, layoutCheck::handleReplicaQuery);
+    UnreadableFileException stateError = Objects.requireNonNull(contents).storage().getStateError();
+    if (stateError == null) {
+      addHandler(StartRecordQuery.class, layoutCheck::handleReplicaQuery);
+    } else {
+      // A report would tell the StateFileRepair of another node that this state is loaded.
+      pollStateFile(stateError);
+    }
     addHandler(LayoutReport.class, (_, report) -> layoutCheck.handleReport(report));
     addHandler(
         StoredEntries.class,
@@ -102,6 +112,39 @@ final class DirectoryAdmission {
       }
       environment.schedule(Timing.RETRY_INTERVAL_NANOS, this::sendRequests);
     }
+  }
+
+  /**
+   * Ends the incarnation with {@code error} if that ends before the admission, so that the next one
+   * has the state as evidence.
+   */
+  private void pollStateFile(UnreadableFileException error) {
+    if (contents == null) {
+      return;
+    }
+    StateFile<StoredState> file = StoredState.createFile(DiskOwner.of(context));
+    disk.submit(
+        Disk.Queue.STORAGE_STATE,
+        directory -> {
+          try {
+            var _ = file.read(directory);
+            return true;
+          } catch (UnreadableFileException _) {
+            return false;
+          }
+        },
+        hasErrorEnded -> {
+          if (contents == null) {
+            return;
+          }
+          if (hasErrorEnded) {
+            throw new UncheckedIOException(error);
+          }
+          LOG.error(
+              "Waiting for the file, or for other proof of the directory's log: {}",
+              error.getMessage());
+          environment.schedule(Timing.LOSS_TIMEOUT_NANOS, () -> pollStateFile(error));
+        });
   }
 
   private void refuseBootstrap(Peer sender, Seal seal) {

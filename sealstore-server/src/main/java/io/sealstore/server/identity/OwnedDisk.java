@@ -4,6 +4,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile.UnreadableFileException;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.Role;
@@ -12,6 +13,7 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,11 +53,19 @@ final class OwnedDisk implements Disk {
     this.environment = context.environment();
     this.disk = disk;
     this.file = new OwnerFile(DiskOwner.of(context));
-    disk.submit(
+    disk.<Runnable>submit(
         Queue.BACKGROUND,
-        file::read,
-        reading -> {
-          finishLoading(reading);
+        directory -> {
+          try {
+            OwnerFile.Reading reading = file.read(directory);
+            return () -> finishLoading(reading);
+          } catch (UnreadableFileException e) {
+            return () -> repairLayoutFile(e);
+          }
+        },
+        completion -> {
+          isLoaded = true;
+          completion.run();
           onLoaded.run();
         });
   }
@@ -113,8 +123,22 @@ final class OwnedDisk implements Disk {
     writeFile(logId);
   }
 
+  /**
+   * Admits nothing, because the file can be of a former log and become readable. Once it has, or is
+   * deleted, {@code error} ends this incarnation, and the next one checks the directory.
+   */
+  private void repairLayoutFile(UnreadableFileException error) {
+    context.health().awaitsAdmission = true;
+    new StateFileRepair(context, disk, Queue.LAYOUT)
+        .submit(
+            Queue.LAYOUT,
+            AcceptorState.createFile(DiskOwner.of(context))::read,
+            _ -> {
+              throw new UncheckedIOException(error);
+            });
+  }
+
   private void finishLoading(OwnerFile.Reading reading) {
-    isLoaded = true;
     environment.setLogId(reading.logId());
     if (reading.copyCount() > 0) {
       storedLogId = reading.logId();

@@ -4,6 +4,7 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
+import io.sealstore.log.disk.StateFile.UnreadableFileException;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.LegacyStorage;
 import io.sealstore.log.storage.file.StoredState;
@@ -51,6 +52,7 @@ public final class OwnerFile {
    * whichever this node has.
    *
    * @throws io.sealstore.log.disk.IncompatibleDiskException if a file has another owner
+   * @throws UnreadableFileException if it needs the layout file, and cannot read it
    */
   Reading read(Directory directory) throws IOException {
     long logId = LogIds.NONE;
@@ -65,11 +67,24 @@ public final class OwnerFile {
     if (copyCount > 0) {
       return new Reading(logId, copyCount, null);
     }
-    logId = readRoleStates(directory);
+    logId =
+        AcceptorState.createFile(owner)
+            .read(directory)
+            .map(state -> state.layout().logId())
+            .orElse(LogIds.NONE);
+    try {
+      long storageLogId =
+          LegacyStorage.holdsLog(directory, owner)
+              ? LogIds.LEGACY
+              : StoredState.readLogId(directory, owner);
+      logId = storageLogId == LogIds.NONE ? logId : storageLogId;
+    } catch (UnreadableFileException e) {
+      return new Reading(logId, 0, UnownedContents.read(directory, owner, e));
+    }
     if (logId != LogIds.NONE && logId != LogIds.LEGACY) {
       return new Reading(logId, 0, null);
     }
-    var contents = UnownedContents.read(directory, owner);
+    var contents = UnownedContents.read(directory, owner, /* storageStateError= */ null);
     return new Reading(logId, 0, contents.mayHoldLog() ? contents : null);
   }
 
@@ -96,21 +111,8 @@ public final class OwnerFile {
     for (StateFile<Contents> copy : copies) {
       copy.delete(directory);
     }
-    if (!UnownedContents.read(directory, owner).mayHoldLog()) {
+    if (!UnownedContents.read(directory, owner, /* storageStateError= */ null).mayHoldLog()) {
       var _ = tryWrite(directory, logId);
     }
-  }
-
-  private long readRoleStates(Directory directory) throws IOException {
-    long layoutLogId =
-        AcceptorState.createFile(owner)
-            .read(directory)
-            .map(state -> state.layout().logId())
-            .orElse(LogIds.NONE);
-    long storageLogId =
-        LegacyStorage.holdsLog(directory, owner)
-            ? LogIds.LEGACY
-            : StoredState.readLogId(directory, owner);
-    return storageLogId == LogIds.NONE ? layoutLogId : storageLogId;
   }
 }

@@ -3,6 +3,7 @@ package io.sealstore.server.identity;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.ReserveFile;
+import io.sealstore.log.disk.StateFile.UnreadableFileException;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.StorageState;
@@ -10,14 +11,17 @@ import io.sealstore.log.storage.file.UnopenedStorage;
 import io.sealstore.protocol.log.Layout;
 import java.io.IOException;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of both roles in a data directory that stores no log id. */
 record UnownedContents(AcceptorState acceptor, UnopenedStorage storage) {
   /** Blocks, and changes nothing. */
-  static UnownedContents read(Directory directory, DiskOwner owner) throws IOException {
+  static UnownedContents read(
+      Directory directory, DiskOwner owner, @Nullable UnreadableFileException storageStateError)
+      throws IOException {
     return new UnownedContents(
         AcceptorState.createFile(owner).read(directory).orElse(AcceptorState.EMPTY),
-        new UnopenedStorage(directory, owner));
+        new UnopenedStorage(directory, owner, storageStateError));
   }
 
   /**

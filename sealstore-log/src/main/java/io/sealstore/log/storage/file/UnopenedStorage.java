@@ -2,6 +2,7 @@ package io.sealstore.log.storage.file;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile.UnreadableFileException;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Segment;
@@ -22,18 +23,22 @@ public final class UnopenedStorage {
 
   private final DiskOwner owner;
   private final StoredState stored;
+  private final @Nullable UnreadableFileException stateError;
 
   /** Includes trimmed entries, because the trim offset may be that of another log. */
   private final EntryIndex index = new EntryIndex(/* stripeCount= */ 1);
 
   private final AtomicBoolean hasReadError = new AtomicBoolean();
 
-  public UnopenedStorage(Directory directory, DiskOwner owner) throws IOException {
+  /** With a {@code stateError}, the state file is not read again, and the state is empty. */
+  public UnopenedStorage(
+      Directory directory, DiskOwner owner, @Nullable UnreadableFileException stateError)
+      throws IOException {
     this.owner = owner;
-    this.stored =
-        StoredState.createFile(owner)
-            .read(directory)
-            .orElse(StoredState.of(StorageState.EMPTY, LogIds.NONE));
+    this.stateError = stateError;
+    Optional<StoredState> state =
+        stateError == null ? StoredState.createFile(owner).read(directory) : Optional.empty();
+    this.stored = state.orElse(StoredState.of(StorageState.EMPTY, LogIds.NONE));
     Directory observed = observeReads(directory);
     List<String> names = directory.listFiles();
     for (LogFile file : names.stream().flatMap(name -> LogFile.parseName(name).stream()).toList()) {
@@ -51,9 +56,16 @@ public final class UnopenedStorage {
     }
   }
 
-  /** Returns whether a failed read may have hidden entries, which a later start could find. */
+  /**
+   * Returns whether a failed read may have hidden entries or the state, which a later start could
+   * find.
+   */
   public boolean hasReadError() {
-    return hasReadError.get();
+    return stateError != null || hasReadError.get();
+  }
+
+  public @Nullable UnreadableFileException getStateError() {
+    return stateError;
   }
 
   private Directory observeReads(Directory directory) {
