@@ -15,8 +15,12 @@ replace the layout of an upgraded cluster that had shrunk and restarted. The evi
 
 **Rejected.** Yielding only to a layout that runs. Two former hosts that start together with the whole upgraded cluster, as after a power cut, would replace its layout again.
 
-**Limit.** If f+1 stale servers of a full group confirm each other and share no disk with the current layout, its servers still wait. The stale ones cannot recover, because they wait for
-those spares. Stop all nodes, and give the stale ones empty directories. Starting them last, as first advised, does not help: the current servers wait for their answers.
-`admitsCurrentServersAfterStaleOnesOfFullGroup` is expected to fail, and `servesAfterStaleServersOfFullGroupAreEmptied` tests the remedy.
+**Full groups.** The current servers also waited for f+1 stale servers of a full group that shared no disk with them. They now join if both layouts name one incarnation of a replica, which proves that they are of one log.
+A shared sequencer does not, because its process can outlive a log (`rule15_shared_sequencer_admits` in `stored_layout_model.pml`).
 
-**Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup` and `ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup`.
+**Limit.** If every replica had restarted between the two layouts, the current servers still wait. The layouts then share no random value, like those of two logs, and replicas keep the start records of only two epochs.
+Admitting the later layout anyway lets two former hosts replace the current one (`ignoresTwoFormerLayoutServersBeforeFirstRecovery`). The stale ones cannot recover, because they wait for
+those spares. Stop all nodes, and give the stale ones empty directories. Starting them last, as first advised, does not help: the current servers wait for their answers.
+`admitsCurrentServersAfterStaleOnesThatShareNoReplica` is expected to fail, and `servesAfterStaleServersOfFullGroupAreEmptied` tests the remedy.
+
+**Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup`, `admitsCurrentServersAfterStaleOnesOfFullGroup` and `ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup`.

@@ -30,7 +30,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UpgradeScenarioTest {
   private static final String TABLE = "current";
   private static final int RECORD_COUNT = 20;
-  private static final List<String> STALE_SERVER_IDS = List.of("layout-0", "layout-1", "layout-2");
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
 
   private final Simulation simulation = new Simulation(1);
@@ -251,55 +250,6 @@ class UpgradeScenarioTest {
     cluster.pollUntil(() -> hasOpenedDisk(currentServer));
     cluster.declareLost("layout-1");
     assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-upgrade-stale-layout-blocks-current-members.md",
-      withExceptions = AssertionError.class)
-  void admitsCurrentServersAfterStaleOnesOfFullGroup() throws IOException {
-    startStaleServersFirst();
-
-    assertThat(hasOpenedDisk(cluster.getNode("layout-3"))).isTrue();
-  }
-
-  @Test
-  void servesAfterStaleServersOfFullGroupAreEmptied() throws IOException {
-    startStaleServersFirst();
-    cluster.getNodes().forEach(SimulatedNode::kill);
-
-    STALE_SERVER_IDS.forEach(
-        nodeId -> cluster.getNode(nodeId).replaceDirectory(new SimulatedDirectory(simulation)));
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.runFor(SETTLING_DURATION);
-
-    assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
-  }
-
-  /** The servers of epoch 1 return with its layout, and their successors answer one at a time. */
-  private void startStaleServersFirst() throws IOException {
-    cluster.close();
-    cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 3));
-    cluster.createLog();
-    List<SimulatedNode> staleServers = STALE_SERVER_IDS.stream().map(cluster::getNode).toList();
-    List<SimulatedDirectory> directories =
-        staleServers.stream().map(server -> server.getDirectory().createCopy()).toList();
-    for (int index = 0; index < staleServers.size(); index++) {
-      SimulatedNode server = staleServers.get(index);
-      server.replaceDirectory(directories.get(index));
-      cluster.pollUntil(() -> !cluster.getLayout().hasNode(server.getId()));
-      cluster.runFor(Duration.ofSeconds(1));
-    }
-    cluster.putRecords(TABLE, RECORD_COUNT);
-    cluster.convertToVersion2();
-    staleServers.forEach(SimulatedNode::start);
-    for (String nodeId : List.of("layout-3", "layout-4")) {
-      cluster.getNode(nodeId).start();
-      cluster.runFor(Duration.ofSeconds(2));
-      cluster.getNode(nodeId).kill();
-    }
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.runFor(SETTLING_DURATION);
   }
 
   /** The only gateway in use stages at one stripe, so the other has only empty entries. */
@@ -532,7 +482,7 @@ class UpgradeScenarioTest {
     assertThat(count).isGreaterThan(50);
   }
 
-  private static boolean hasOpenedDisk(SimulatedNode node) {
+  static boolean hasOpenedDisk(SimulatedNode node) {
     return (!node.hasRole(Role.STORAGE) || node.getHealth().isStorageReady())
         && (!node.hasRole(Role.LAYOUT) || node.getHealth().storedEpoch() > 0);
   }

@@ -1,6 +1,7 @@
 package io.sealstore.server.identity;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.protocol.Role;
@@ -94,12 +95,20 @@ final class StoredLayoutCheck {
 
   /**
    * Up to f servers confirm a shrunken group, as a former member does with its last layout. Unless
-   * its log has run since the upgrade, such a layout has no better claim than a later one. The
-   * recovery of an upgrade leaves the end of an epoch, which earlier versions never stored.
+   * its log has run since the upgrade, such a layout has no better claim than a later one. Nor has
+   * one of the same log. The recovery of an upgrade leaves the end of an epoch, which earlier
+   * versions never stored.
    */
   private boolean mayBeStale(Layout knownLayout) {
     return knownLayout.epoch() < state.layout().epoch()
-        && knownLayout.layoutServers().members().size() <= 2 * knownLayout.tolerance()
+        && (knownLayout.layoutServers().members().size() <= 2 * knownLayout.tolerance()
+            || sharesReplica(knownLayout))
         && knownLayout.sealedSegments().stream().noneMatch(Segment::isEmpty);
+  }
+
+  /** An incarnation is a replica of only one log, whereas a sequencer's can outlive its log. */
+  private boolean sharesReplica(Layout knownLayout) {
+    return !Collections.disjoint(
+        Membership.of(knownLayout).getReplicas(), Membership.of(state.layout()).getReplicas());
   }
 }
