@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
@@ -156,6 +157,19 @@ class UnreadableUpgradeScenarioTest {
     directory.removeFile(STORAGE_FILE::equals);
 
     checkFormerDisk(startWithUnreadableFiles("storage-0"));
+  }
+
+  @Test
+  void bootstrapsDespiteUnreadableLogFileOfNewDirectory() {
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedNode node = cluster.getNode("storage-0");
+    node.kill();
+    makeEntriesUnreadable(node.getDirectory());
+
+    node.start();
+
+    cluster.waitForBootstrapReply(BootstrapReply.State.BOOTSTRAPPED);
   }
 
   private void runLog(String table, int recordCount) throws IOException {

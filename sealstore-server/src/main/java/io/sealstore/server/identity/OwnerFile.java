@@ -85,7 +85,12 @@ public final class OwnerFile {
       return new Reading(logId, 0, null);
     }
     var contents = UnownedContents.read(directory, owner, /* storageStateError= */ null);
-    return new Reading(logId, 0, contents.mayHoldLog() ? contents : null);
+    // A replica of epoch 1, or without its state, has only its entries to show that it holds a log.
+    boolean mayHoldLog =
+        contents.holdsLog()
+            || (contents.storage().hasReadError()
+                && (logId == LogIds.LEGACY || !contents.storage().hasState()));
+    return new Reading(logId, 0, mayHoldLog ? contents : null);
   }
 
   /**
@@ -111,7 +116,7 @@ public final class OwnerFile {
     for (StateFile<Contents> copy : copies) {
       copy.delete(directory);
     }
-    if (!UnownedContents.read(directory, owner, /* storageStateError= */ null).mayHoldLog()) {
+    if (!UnownedContents.read(directory, owner, /* storageStateError= */ null).holdsLog()) {
       var _ = tryWrite(directory, logId);
     }
   }

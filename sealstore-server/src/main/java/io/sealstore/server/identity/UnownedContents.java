@@ -24,14 +24,9 @@ record UnownedContents(AcceptorState acceptor, UnopenedStorage storage) {
         new UnopenedStorage(directory, owner, storageStateError));
   }
 
-  /**
-   * Returns false if the directory is empty, or has only taken part in a bootstrap. A read error
-   * can hide all signs of a log.
-   */
-  boolean mayHoldLog() {
-    return getHighestEpoch() > 0
-        || storage.getState().trimOffset() > Layout.FIRST_OFFSET
-        || storage.hasReadError();
+  /** Returns false if the directory is empty, or has only taken part in a bootstrap. */
+  boolean holdsLog() {
+    return getHighestEpoch() > 0 || storage.getState().trimOffset() > Layout.FIRST_OFFSET;
   }
 
   long getHighestEpoch() {

@@ -23,6 +23,7 @@ public final class UnopenedStorage {
 
   private final DiskOwner owner;
   private final StoredState stored;
+  private final boolean hasState;
   private final @Nullable UnreadableFileException stateError;
 
   /** Includes trimmed entries, because the trim offset may be that of another log. */
@@ -38,6 +39,7 @@ public final class UnopenedStorage {
     this.stateError = stateError;
     Optional<StoredState> state =
         stateError == null ? StoredState.createFile(owner).read(directory) : Optional.empty();
+    this.hasState = state.isPresent();
     this.stored = state.orElse(StoredState.of(StorageState.EMPTY, LogIds.NONE));
     Directory observed = observeReads(directory);
     List<String> names = directory.listFiles();
@@ -70,6 +72,11 @@ public final class UnopenedStorage {
 
   private Directory observeReads(Directory directory) {
     return new ObservedDirectory(directory, () -> hasReadError.set(true));
+  }
+
+  /** Returns false if the state file is missing, damaged or unreadable. */
+  public boolean hasState() {
+    return hasState;
   }
 
   public StorageState getState() {
