@@ -1,4 +1,4 @@
-# add-authority-advice-revives-revoked-key and add-authority-advice-locks-out
+# add-authority-advice-revives-revoked-key, add-authority-advice-locks-out and add-authority-accepts-missing-trust-file
 
 **Found by** an independent tester (a model) of the operator's tools, in the error that [an earlier fix](bug-renew-with-retired-authority.md) had added. No release had that error.
 

@@ -12,6 +12,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -89,7 +90,8 @@ public final class TableExport {
     if (Files.exists(file)) {
       throw new IOException("file=" + file + " already exists");
     }
-    Path partialFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    // A pid is not unique among the containers or hosts that share a directory.
+    Path partialFile = Path.of("%s.%x.partial".formatted(file, new SecureRandom().nextLong()));
     // A signal ends the process without running the finally block.
     partialFile.toFile().deleteOnExit();
     try (FileChannel channel = DurableFiles.createFile(partialFile)) {

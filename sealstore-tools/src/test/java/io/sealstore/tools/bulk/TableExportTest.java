@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableExportTest {
   private static final TableExport.Selection SELECTION =
@@ -17,7 +16,6 @@ class TableExportTest {
 
   /** Both exports have the same pid, as in two containers. */
   @Test
-  @ExpectedToFail("export-publishes-partial-file-of-other-process")
   void keepsItsPartialFileIfConcurrentExportFails(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("seats.jsonl");
     TableExport.Source failingSource =
