@@ -7,7 +7,7 @@
 **Cause.** The partial file was named after the pid, which is equal in containers. A second export to the same file failed to create it, and deleted it. Its repeat created the name anew,
 and the first export renamed that unfinished file.
 
-**Fix.** The name is random. No other temporary file is named after a pid.
+**Fix.** The name is random. The launcher's temporary class archives had the same mistake.
 
 **Cost.** None.
 
