@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -297,6 +298,36 @@ class BackupSeriesTest {
       target.runSubcommand("restore", "--from", series).assertSuccess();
       target.runSubcommand("get", "seat", "c").assertSuccess();
     }
+  }
+
+  /** A copy of a running backup can have a manifest that is newer than its log file. */
+  @Test
+  @ExpectedToFail("backup-continues-truncated-generation")
+  void startsNewGenerationAfterTruncatedOne() throws Exception {
+    createTwoGenerations();
+    Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
+
+    startBackup();
+    waitUntilCovered(putSeat(source, "c", 1));
+    stopBackups();
+
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
+      target.runSubcommand("restore", "--from", series).assertSuccess();
+      target.runSubcommand("get", "seat", "c").assertSuccess();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("backup-continues-truncated-generation")
+  void keepsPredecessorOfTruncatedGeneration() throws Exception {
+    createTwoGenerations();
+    Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
+    createSourceAnew();
+
+    // It applies the retention, and then refuses the other log.
+    assertThat(startBackup(source, "--retention", 0).waitFor()).isOne();
+
+    assertThat(getGeneration(1)).exists();
   }
 
   /** Returns a position of the first generation, which a retention of 0 makes obsolete. */
