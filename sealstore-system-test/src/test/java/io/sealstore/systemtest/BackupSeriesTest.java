@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -302,7 +301,6 @@ class BackupSeriesTest {
 
   /** A copy of a running backup can have a manifest that is newer than its log file. */
   @Test
-  @ExpectedToFail("backup-continues-truncated-generation")
   void startsNewGenerationAfterTruncatedOne() throws Exception {
     createTwoGenerations();
     Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
@@ -318,7 +316,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("backup-continues-truncated-generation")
   void keepsPredecessorOfTruncatedGeneration() throws Exception {
     createTwoGenerations();
     Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);

@@ -87,6 +87,14 @@ public record BackupDirectory(Path path) {
     return Files.exists(path.resolve(MANIFEST_NAME));
   }
 
+  /** Fails if a file is missing, or is shorter than {@code manifest} says. */
+  void checkFileSizes(BackupManifest manifest) throws IOException {
+    EntryFileReader.checkSize(getCheckpointFile(), manifest.checkpointBytes());
+    for (int index = 0; index < manifest.segments().size(); index++) {
+      EntryFileReader.checkSize(getLogFile(index), manifest.segments().get(index).sizeBytes());
+    }
+  }
+
   /** Creates the directory if needed, and excludes other backups until the result is closed. */
   Closeable lockDirectory() throws IOException {
     // A copy of a backup may lack the lock file.

@@ -24,7 +24,17 @@ public final class BackupSeries {
   private static final Pattern GENERATION_NAME = Pattern.compile(GENERATION_PREFIX + "[0-9]{9}");
 
   /** A complete backup, as of the reading of its manifest. */
-  public record Generation(BackupDirectory directory, BackupManifest manifest) {}
+  public record Generation(BackupDirectory directory, BackupManifest manifest) {
+    /** A copy of a running backup can have a manifest that is newer than its other files. */
+    Optional<IOException> findFileSizeFailure() {
+      try {
+        directory.checkFileSizes(manifest);
+        return Optional.empty();
+      } catch (IOException e) {
+        return Optional.of(e);
+      }
+    }
+  }
 
   private final Path path;
 
@@ -159,7 +169,9 @@ public final class BackupSeries {
         if (intact.getFirst().manifest().firstTimeMillis() > timeMillis) {
           break;
         }
-        obsoleteCount = index;
+        if (intact.getFirst().findFileSizeFailure().isEmpty()) {
+          obsoleteCount = index;
+        }
       }
     }
     if (obsoleteCount == 0) {

@@ -93,6 +93,7 @@ final class BackupWriter implements Closeable {
       if (!previous.clusterId().equals(config.cluster().clusterId())) {
         throw directory.createForeignLogException(previous.clusterId());
       }
+      directory.checkFileSizes(previous);
     }
     var log = new LogConnection(config, currentEnd.logId());
     try {

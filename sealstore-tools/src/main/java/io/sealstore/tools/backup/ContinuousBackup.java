@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,8 +155,14 @@ public final class ContinuousBackup {
         hasReachedCluster = true;
         deleteObsoleteGenerations(newest.manifest().lastTimeMillis(), newest.manifest().summary());
         if (!needsGeneration && series.isLast(newest)) {
-          continuedDirectory = newest.directory();
-          keepLogAfter(newest.manifest());
+          Optional<IOException> failure = newest.findFileSizeFailure();
+          if (failure.isPresent()) {
+            progress.printLine(
+                "Starting a new generation, because the last is damaged: " + failure.get());
+          } else {
+            continuedDirectory = newest.directory();
+            keepLogAfter(newest.manifest());
+          }
         }
       }
       LogEnd end = fetchEnd();

@@ -32,13 +32,17 @@ final class EntryFileReader implements Closeable {
     this.file = file;
     this.backupId = backupId;
     this.sizeBytes = expectedBytes;
+    checkSize(file, expectedBytes);
+    this.channel = FileChannel.open(file);
+  }
+
+  static void checkSize(Path file, long expectedBytes) throws IOException {
     long fileBytes = Files.size(file);
     if (fileBytes < expectedBytes) {
       throw new IOException(
           "file=%s has sizeBytes=%d instead of expectedBytes=%d"
               .formatted(file, fileBytes, expectedBytes));
     }
-    this.channel = FileChannel.open(file);
   }
 
   /** Returns the next frame, which only {@link #readEntry} verifies, or null at the end. */
