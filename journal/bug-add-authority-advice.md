@@ -8,6 +8,7 @@
 **Cause.** The advice assumed that `authority.pem` was the outdated file, and the check skipped a missing `ca.crt`.
 
 **Fix.** Only the nodes have the `ca.crt` that is in force, so each error and the manual begin with copying theirs. A missing `ca.crt` counts as one without the key's authority.
+The error for a truncated `authority.pem` named no remedy, and now has that of a missing one.
 
 **Cost.** None. The commands work offline, so they cannot detect files that are all outdated together, or an outdated directory without a key.
 

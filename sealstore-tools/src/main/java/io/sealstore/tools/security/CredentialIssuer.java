@@ -249,17 +249,20 @@ public final class CredentialIssuer {
 
   private CertificateAuthority readAuthority() throws IOException {
     if (Files.notExists(authorityFile)) {
-      throw new IllegalArgumentException(
-          ("file=%s is missing, so no certificate can be signed; put its offline copy there, or"
-                  + " if it is lost, copy ca.crt from a node and run"
-                  + " 'sealstore credentials add-authority'")
-              .formatted(authorityFile));
+      throw new IllegalArgumentException(describeUnusableKey("missing"));
     }
     try {
       return CertificateAuthority.parseAuthority(PemFile.readFile(authorityFile));
     } catch (GeneralSecurityException e) {
-      throw new IOException("invalid file=" + authorityFile + ": " + e.getMessage(), e);
+      throw new IOException(describeUnusableKey("invalid (" + e.getMessage() + ")"), e);
     }
+  }
+
+  private String describeUnusableKey(String cause) {
+    return ("file=%s is %s, so no certificate can be signed; put its offline copy there. If that is"
+            + " lost, remove any authority.pem, copy ca.crt from a node and run"
+            + " 'sealstore credentials add-authority'")
+        .formatted(authorityFile, cause);
   }
 
   private IllegalArgumentException createAuthorityMismatch(String expectedAuthority) {

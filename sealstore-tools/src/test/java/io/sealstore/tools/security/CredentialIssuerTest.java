@@ -1,6 +1,7 @@
 package io.sealstore.tools.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.sealstore.client.config.ClusterConfig;
@@ -104,7 +105,12 @@ class CredentialIssuerTest {
   }
 
   @Test
-  void replacesLostSigningKey() throws IOException {
+  void replacesTruncatedSigningKeyAfterItsRemoval() throws IOException {
+    Files.writeString(directory.resolve("authority.pem"), earlierAuthority.substring(0, 100));
+    assertThatIOException()
+        .isThrownBy(issuer::addAuthority)
+        .withMessageContaining("remove any authority.pem");
+
     Files.delete(directory.resolve("authority.pem"));
     issuer.addAuthority();
     assertThat(issuer.renewCredentials(NAMES)).hasSameSizeAs(NAMES);
