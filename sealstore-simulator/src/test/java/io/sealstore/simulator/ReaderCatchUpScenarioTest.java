@@ -9,6 +9,7 @@ import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.Precondition;
+import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
@@ -16,6 +17,7 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
@@ -35,6 +37,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -153,6 +156,46 @@ class ReaderCatchUpScenarioTest {
     sweeps.releaseMessages();
 
     assertThat(cluster.waitForResult(isHeld)).isFalse();
+  }
+
+  /** The first attempt writes the hold without reading it, so its conflict prefetches the hold. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-conflict-reply-returns-overdue-record.md",
+      withExceptions = AssertionFailedError.class)
+  void returnsNoOverdueHoldWithConflictReply() {
+    assertThat(readHoldAfterConflict(TransactionOptions.DEFAULT)).isFalse();
+  }
+
+  /** The first attempt takes over a quarter of the timeout, so the second waits for a turn. */
+  @ParameterizedTest
+  @EnumSource(names = {"OPTIMISTIC", "BARRIER"})
+  void returnsNoOverdueHoldInTurn(ReadMode readMode) {
+    var options = TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(3));
+    List<Object> messages = new ArrayList<>();
+    cluster.getNetwork().observeSends(sent -> messages.add(sent.message()));
+
+    assertThat(readHoldAfterConflict(options.withReadMode(readMode))).isFalse();
+    assertThat(messages).hasAtLeastOneElementOfType(ReserveRequest.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-later-table-or-read-returns-overdue-record.md",
+      withExceptions = AssertionFailedError.class)
+  void commitsNothingOnUntrackedReadOfOverdueHold() {
+    commitOverdueHold();
+    var isHeld =
+        client.runTransaction(transaction -> {
+          var view = transaction.getSnapshotView();
+          transaction.put(TICKET.withSortKey(new byte[1]), new byte[1]);
+          return view.get(TICKET).thenCompose(_ -> view.get(HOLD)).thenApply(Optional::isPresent);
+        });
+    cluster.runFor(Duration.ofMillis(500));
+
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
 
   /** Each read meets holds that are overdue by then, but only the first were so at the start. */
@@ -277,6 +320,31 @@ class ReaderCatchUpScenarioTest {
 
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(TICKET))).value())
         .isEmpty();
+  }
+
+  /** Returns whether the hold exists for the read-only attempts that follow a conflict. */
+  private boolean readHoldAfterConflict(TransactionOptions options) {
+    commitOverdueHold();
+    List<Key> keys = List.of(HOLD, HOLD.withSortKey(new byte[1]), TICKET);
+    var competingCommit = new CompletableFuture<Boolean>();
+    var isHeld =
+        client.runTransaction(
+            options,
+            transaction ->
+                competingCommit.isDone()
+                    ? transaction.getAll(keys).thenApply(values -> values.getFirst().isPresent())
+                    : transaction
+                        .get(TICKET)
+                        .thenCompose(_ -> {
+                          keys.forEach(key -> transaction.put(key, new byte[1]));
+                          return competingCommit;
+                        }));
+    cluster.runFor(Duration.ofMillis(800));
+    commitWrites(writes -> writes.put(TICKET, new byte[1]));
+    competingCommit.complete(true);
+    cluster.runFor(Duration.ofMillis(500));
+    sweeps.releaseMessages();
+    return cluster.waitForResult(isHeld).value();
   }
 
   /** A hold expires every 20 ms, for 30 s. */
