@@ -159,12 +159,10 @@ class ReaderCatchUpScenarioTest {
   }
 
   /** The first attempt writes the hold without reading it, so its conflict prefetches the hold. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-conflict-reply-returns-overdue-record.md",
-      withExceptions = AssertionFailedError.class)
-  void returnsNoOverdueHoldWithConflictReply() {
-    assertThat(readHoldAfterConflict(TransactionOptions.DEFAULT)).isFalse();
+  @ParameterizedTest
+  @EnumSource(names = {"OPTIMISTIC", "BARRIER"})
+  void returnsNoOverdueHoldWithConflictReply(ReadMode readMode) {
+    assertThat(readHoldAfterConflict(TransactionOptions.DEFAULT.withReadMode(readMode))).isFalse();
   }
 
   /** The first attempt takes over a quarter of the timeout, so the second waits for a turn. */

@@ -110,12 +110,12 @@ final class CommitBatcher {
     this.readers = readers;
     this.refresher = new SnapshotRefresher(readers, router);
     this.conflictVerifier = new ConflictVerifier(router);
-    this.conflictReader = new ConflictReader(router);
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
     this.clock = new ClusterClock(context, () -> {});
     this.overdueGuard = new OverdueGuard(environment, readers, router, clock);
+    this.conflictReader = new ConflictReader(router, overdueGuard);
     this.timeToLiveQueue =
         new TimeToLiveQueue(
             environment, clock, new Pacer(environment, settings.barrierIntervalNanos(), null));

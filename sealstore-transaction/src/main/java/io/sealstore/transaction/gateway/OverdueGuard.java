@@ -134,6 +134,10 @@ final class OverdueGuard {
         });
   }
 
+  boolean hasOverdueRecord(ReadReply reply) {
+    return hasExpired(reply.values(), VersionedValue::expiryMillis, getOverdueMillis());
+  }
+
   boolean hasOverdueRecord(List<Mismatch> mismatches) {
     return hasExpired(mismatches, mismatch -> mismatch.record().expiryMillis(), getOverdueMillis());
   }
