@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.Precondition;
@@ -124,14 +125,7 @@ class ReaderCatchUpScenarioTest {
   @ValueSource(booleans = {false, true})
   void returnsNoOverdueHoldToSecondReadOfTransaction(boolean isScanned) {
     commitOverdueHold();
-    var section = ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey());
-    var isHeld =
-        client.runReadOnly(view ->
-            view.get(TICKET)
-                .thenCompose(_ ->
-                    isScanned
-                        ? view.scan(section).thenApply(page -> !page.records().isEmpty())
-                        : view.get(HOLD).thenApply(Optional::isPresent)));
+    var isHeld = client.runReadOnly(view -> readHoldAfterTicket(view, isScanned));
     cluster.runFor(Duration.ofMillis(500));
 
     sweeps.releaseMessages();
@@ -139,23 +133,52 @@ class ReaderCatchUpScenarioTest {
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-later-table-or-read-returns-overdue-record.md",
-      withExceptions = AssertionFailedError.class)
-  void returnsNoOverdueHoldToSecondReadOfSingleAttempt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsNoOverdueHoldToSecondReadOfSingleAttempt(boolean isScanned) {
     commitOverdueHold();
     AsyncTransaction transaction = client.beginTransaction(TransactionOptions.DEFAULT);
-    var isHeld =
-        transaction
-            .get(TICKET)
-            .thenCompose(_ -> transaction.get(HOLD))
-            .thenApply(Optional::isPresent);
+    var singleAttempt = TransactionOptions.DEFAULT.withMaxAttemptCount(1);
+    List<CompletableFuture<?>> reads =
+        List.of(
+            readHoldAfterTicket(transaction, isScanned),
+            readHoldAfterTicket(transaction, isScanned),
+            client.runReadOnly(singleAttempt, view -> readHoldAfterTicket(view, isScanned)));
     cluster.runFor(Duration.ofMillis(500));
 
     sweeps.releaseMessages();
 
-    assertThat(cluster.waitForResult(isHeld)).isFalse();
+    for (CompletableFuture<?> read : reads) {
+      assertThatThrownBy(() -> cluster.waitForResult(read))
+          .hasMessageContaining("SNAPSHOT_TOO_OLD");
+    }
+    AsyncTransaction repeat = client.beginTransaction(TransactionOptions.DEFAULT);
+    assertThat(cluster.waitForResult(readHoldAfterTicket(repeat, isScanned))).isFalse();
+  }
+
+  @Test
+  void returnsHoldThatExpiresAfterSnapshotOfSingleAttempt() {
+    sweeps.releaseMessages();
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    AsyncTransaction transaction = client.beginTransaction(TransactionOptions.DEFAULT);
+    cluster.waitForResult(transaction.get(TICKET));
+
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.waitForResult(transaction.get(HOLD))).isPresent();
+  }
+
+  @Test
+  void answersSecondReadOfSingleAttemptWhileDisksRefuseDeletes() {
+    sweeps.releaseMessages();
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    AsyncTransaction transaction = client.beginTransaction(TransactionOptions.DEFAULT);
+
+    assertThat(cluster.waitForResult(readHoldAfterTicket(transaction, /* isScanned= */ false)))
+        .isTrue();
   }
 
   /** The first attempt writes the hold without reading it, so its conflict prefetches the hold. */
@@ -178,9 +201,6 @@ class ReaderCatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-later-table-or-read-returns-overdue-record.md",
-      withExceptions = AssertionFailedError.class)
   void commitsNothingOnUntrackedReadOfOverdueHold() {
     commitOverdueHold();
     var isHeld =
@@ -318,6 +338,16 @@ class ReaderCatchUpScenarioTest {
 
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(TICKET))).value())
         .isEmpty();
+  }
+
+  private static CompletableFuture<Boolean> readHoldAfterTicket(
+      AsyncReadTransaction view, boolean isScanned) {
+    var section = ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey());
+    return view.get(TICKET)
+        .thenCompose(_ ->
+            isScanned
+                ? view.scan(section).thenApply(page -> !page.records().isEmpty())
+                : view.get(HOLD).thenApply(Optional::isPresent));
   }
 
   /** Returns whether the hold exists for the read-only attempts that follow a conflict. */

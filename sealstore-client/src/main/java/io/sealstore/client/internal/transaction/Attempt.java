@@ -18,7 +18,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's function: its snapshot (rule 8), its reads and its writes. */
-final class Attempt {
+final class Attempt implements Validation.Source {
   static final String ENDED_DETAIL = "the transaction attempt has ended";
 
   final TransactionContext transaction;
@@ -59,12 +59,19 @@ final class Attempt {
     return snapshot != NO_POSITION;
   }
 
-  long getSnapshot() {
+  @Override
+  public TransactionContext getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  public long getSnapshot() {
     return snapshot;
   }
 
   /** Returns the log of the snapshot, or {@link LogIds#NONE} without one. */
-  long getLogId() {
+  @Override
+  public long getLogId() {
     return logId;
   }
 
@@ -76,20 +83,30 @@ final class Attempt {
     return hasUntrackedReads;
   }
 
-  /** Returns whether a read has returned a new one of the {@link OverdueRecords}. */
-  boolean hasOverdueRecord() {
-    return hasOverdueRecord;
+  /**
+   * Returns whether a read has returned a new one of the {@link OverdueRecords}, unless its delete
+   * makes this attempt's commit conflict anyway.
+   */
+  boolean needsRetryAfterExpiry(boolean isCommit) {
+    return hasOverdueRecord && (!isCommit || hasUntrackedReads);
   }
 
-  /** Notes a record of a reply that has {@code overdueMillis}. */
-  void checkExpiry(Key key, long version, long expiryMillis, long overdueMillis) {
-    if (overdueMillis != 0) {
-      OverdueRecords records = transaction.getSnapshotPolicy().getOverdueRecords();
-      long nowNanos = transaction.getSession().dispatcher.getRecentNanos();
-      hasOverdueRecord |=
-          records != null
-              && records.tryAddRecord(key, version, expiryMillis, overdueMillis, nowNanos);
+  /**
+   * Notes a record of a reply that has {@code overdueMillis}, and returns whether it is one of the
+   * {@link OverdueRecords}.
+   */
+  boolean checkExpiry(Key key, long version, long expiryMillis, long overdueMillis) {
+    if (overdueMillis == 0) {
+      return false;
     }
+    OverdueRecords records = transaction.getSnapshotPolicy().getOverdueRecords();
+    long nowNanos = transaction.getSession().dispatcher.getRecentNanos();
+    if (records == null
+        || !records.wasOverdueAtBarrier(version, expiryMillis, overdueMillis, nowNanos)) {
+      return false;
+    }
+    hasOverdueRecord |= records.tryAddRecord(key);
+    return true;
   }
 
   /** Makes the read of {@code key} the only one on which the result depends. */
@@ -319,7 +336,8 @@ final class Attempt {
     return values;
   }
 
-  private boolean rejectRead(AttemptRead<?> read) {
+  /** Fails {@code read} and returns true if this attempt has failed or ended. */
+  boolean rejectRead(AttemptRead<?> read) {
     if (failure == null && !hasEnded) {
       return false;
     }

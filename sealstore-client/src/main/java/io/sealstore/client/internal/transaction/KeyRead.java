@@ -60,7 +60,7 @@ final class KeyRead<T> extends AttemptRead<T> {
   @Override
   public void run() {
     if (missingCount == 0) {
-      result.complete(converter.convertValues(keys, values));
+      completeRead(converter.convertValues(keys, values));
       return;
     }
     List<VersionedValue> localValues = attempt.findLocalValues(this, collectMissingKeys());
@@ -95,7 +95,7 @@ final class KeyRead<T> extends AttemptRead<T> {
         values[index] = replyValues.get(replyIndex);
         receivedBytes += values[index].value().length;
         missingCount--;
-        attempt.checkExpiry(
+        checkExpiry(
             keys.get(index), values[index].version(), values[index].expiryMillis(), overdueMillis);
         if (isTracked) {
           attempt.reads.addKey(keys.get(index));

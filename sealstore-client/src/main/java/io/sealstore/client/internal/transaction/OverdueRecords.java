@@ -22,16 +22,15 @@ final class OverdueRecords {
     this.barrierNanos = barrierNanos;
   }
 
-  /**
-   * Returns whether the record is new among these. {@code overdueMillis} is of {@code nowNanos}.
-   */
-  boolean tryAddRecord(
-      Key key, long version, long expiryMillis, long overdueMillis, long nowNanos) {
-    if (expiryMillis == Mutation.NO_EXPIRY
-        || version > barrierSnapshot
-        || expiryMillis > overdueMillis - NANOSECONDS.toMillis(nowNanos - barrierNanos)) {
-      return false;
-    }
+  /** {@code overdueMillis} is of {@code nowNanos}. */
+  boolean wasOverdueAtBarrier(long version, long expiryMillis, long overdueMillis, long nowNanos) {
+    return expiryMillis != Mutation.NO_EXPIRY
+        && version <= barrierSnapshot
+        && expiryMillis <= overdueMillis - NANOSECONDS.toMillis(nowNanos - barrierNanos);
+  }
+
+  /** Returns whether the record {@code key} is new among these. */
+  boolean tryAddRecord(Key key) {
     if (keys.isEmpty()) {
       keys = new HashSet<>();
     }

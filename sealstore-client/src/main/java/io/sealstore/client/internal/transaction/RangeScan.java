@@ -79,7 +79,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
         records.add(
             new VersionedRecord(
                 key, row.value(), row.version(), Mutation.toExpiryTime(row.expiryMillis())));
-        attempt.checkExpiry(key, row.version(), row.expiryMillis(), reply.overdueMillis());
+        checkExpiry(key, row.version(), row.expiryMillis(), reply.overdueMillis());
         receivedBytes += row.sortKey().length + row.value().length;
       }
     }
@@ -125,7 +125,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
     }
     Optional<ScanQuery> nextQuery =
         rest == null ? Optional.empty() : Optional.of(query.withRange(rest.from(), rest.to()));
-    result.complete(new ScanPage(records, nextQuery));
+    completeRead(new ScanPage(records, nextQuery));
   }
 
   private boolean isFull() {

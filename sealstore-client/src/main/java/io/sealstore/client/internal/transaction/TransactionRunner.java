@@ -316,9 +316,13 @@ final class TransactionRunner<T extends @Nullable Object>
   private void finishAttempt() {
     attempt.endAttempt();
     NotAppliedException readFailure = attempt.getFailure();
+    boolean isCommit =
+        functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty();
     if (readFailure != null) {
       handleFailure(readFailure);
-    } else if (functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty()) {
+    } else if (attempt.needsRetryAfterExpiry(isCommit) && canRetry()) {
+      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, "a record has expired"));
+    } else if (isCommit) {
       commitAttempt();
     } else {
       contender.declineTurn();
@@ -329,8 +333,6 @@ final class TransactionRunner<T extends @Nullable Object>
   private void finishWithoutWrites() {
     if (!attempt.hasSnapshot()) {
       finishWithoutReads();
-    } else if (attempt.hasOverdueRecord() && canRetry()) {
-      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, "a record has expired"));
     } else if (snapshotPolicy.isFreshEnough()) {
       returnWithoutWrites(attempt.getSnapshot());
     } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {
@@ -510,7 +512,8 @@ final class TransactionRunner<T extends @Nullable Object>
     retryTransaction(retry);
   }
 
-  private boolean canRetry() {
+  @Override
+  public boolean canRetry() {
     return retries.size() + 1 < options.maxAttemptCount();
   }
 

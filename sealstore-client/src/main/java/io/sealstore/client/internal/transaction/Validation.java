@@ -11,6 +11,15 @@ import io.sealstore.protocol.transaction.ReadSet;
 
 /** Checks after a barrier that the reads of an attempt are still current. */
 final class Validation extends Request {
+  /** The attempt whose reads are validated. */
+  interface Source {
+    TransactionContext getTransaction();
+
+    long getSnapshot();
+
+    long getLogId();
+  }
+
   /** Receives exactly one call. */
   interface Listener {
     void handleValidation(long barrierSnapshot, Outcome outcome);
@@ -18,15 +27,15 @@ final class Validation extends Request {
     void handleFailure(RuntimeException failure);
   }
 
-  private final Attempt attempt;
+  private final Source attempt;
   private final ReadSet reads;
   private final Listener listener;
 
-  Validation(Attempt attempt, ReadSet reads, Listener listener) {
+  Validation(Source attempt, ReadSet reads, Listener listener) {
     super(
-        attempt.transaction.getSession(),
-        attempt.transaction.getOptions().priority(),
-        attempt.transaction.getDeadlineNanos());
+        attempt.getTransaction().getSession(),
+        attempt.getTransaction().getOptions().priority(),
+        attempt.getTransaction().getDeadlineNanos());
     this.attempt = attempt;
     this.reads = reads;
     this.listener = listener;
