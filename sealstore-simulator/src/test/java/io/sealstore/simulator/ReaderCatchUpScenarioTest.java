@@ -11,6 +11,7 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
@@ -19,6 +20,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
@@ -256,9 +258,6 @@ class ReaderCatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-table-scan-starves-while-deletes-lag.md",
-      withExceptions = AssertionFailedError.class)
   void scansPartitionWhileEachDeleteTakesSixSeconds() {
     startLateExpiry(Duration.ofSeconds(6));
 
@@ -266,6 +265,79 @@ class ReaderCatchUpScenarioTest {
         client.runReadOnly(
             TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)),
             view -> view.scan(ScanQuery.ofPartition("hold", "section")));
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(scan.isDone() && !scan.isCompletedExceptionally()).as("isSuccessful").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsNoHoldThatWasOverdueAtCallWhileEachDeleteTakesSixSeconds(boolean isScanned) {
+    startLateExpiry(Duration.ofSeconds(6));
+    long overdueMillis = cluster.getSimulation().getWallClockMillis() - 1400;
+    List<Key> keys =
+        IntStream.range(0, 1500).mapToObj(index -> Key.of("hold", "section", "s" + index)).toList();
+
+    var read =
+        client.runReadOnly(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)),
+            view ->
+                isScanned
+                    ? view.scan(ScanQuery.ofPartition("hold", "section"))
+                        .thenApply(ScanPage::records)
+                    : view.getRecords(keys)
+                        .thenApply(records -> records.stream().flatMap(Optional::stream).toList()));
+
+    assertThat(cluster.waitForResult(read).value())
+        .isNotEmpty()
+        .allMatch(record -> record.expiryTime().orElseThrow().toEpochMilli() > overdueMillis);
+  }
+
+  /** The hold becomes overdue while the scan is delayed, and its delete takes another 5 s. */
+  @Test
+  void returnsNoOverdueHoldToDelayedScanOfCallThatCanWrite() {
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    MessageRule requests = cluster.holdMessages(ScanRequest.class);
+    var section = ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey());
+    var scan =
+        client.runTransaction(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)),
+            transaction -> transaction.getSnapshotView().scan(section));
+    cluster.runFor(Duration.ofSeconds(5));
+    requests.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(scan).value().records()).isEmpty();
+  }
+
+  @Test
+  void returnsNoOverdueHoldToDelayedReadOnlyScanIfItsDeleteIsPrompt() {
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    MessageRule requests = cluster.holdMessages(ScanRequest.class);
+    var section = ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey());
+    var scan = client.runReadOnly(view -> view.scan(section));
+    cluster.runFor(Duration.ofMillis(6500)); // The third copy has an age of 6 s.
+    requests.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(scan).value().records()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-table-scan-starves-while-deletes-lag.md",
+      withExceptions = AssertionFailedError.class)
+  void scansPartitionInCallThatCanWriteWhileEachDeleteTakesSixSeconds() {
+    startLateExpiry(Duration.ofSeconds(6));
+
+    var scan =
+        client.runTransaction(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)),
+            transaction -> transaction.scan(ScanQuery.ofPartition("hold", "section")));
     cluster.runFor(Duration.ofSeconds(20));
 
     assertThat(scan.isDone() && !scan.isCompletedExceptionally()).as("isSuccessful").isTrue();

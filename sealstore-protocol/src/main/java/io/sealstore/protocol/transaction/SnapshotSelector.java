@@ -1,5 +1,7 @@
 package io.sealstore.protocol.transaction;
 
+import io.sealstore.protocol.codec.Varint;
+
 /**
  * Says at which snapshot a read runs.
  *
@@ -8,9 +10,19 @@ package io.sealstore.protocol.transaction;
  *     filter, so it may never be released.
  * @param callerPosition the application's own minimum position, or 0. A reader refuses it if a
  *     restore has omitted its commit.
+ * @param callAgeMillis the age of a call that cannot commit, or 0. If deletes lag, its read may
+ *     return the records that have become overdue since its start.
  */
 public record SnapshotSelector(
-    Mode mode, long position, long preferredPosition, long callerPosition) {
+    Mode mode,
+    long position,
+    long preferredPosition,
+    long callerPosition,
+    @Varint long callAgeMillis) {
+  public SnapshotSelector(Mode mode, long position, long preferredPosition, long callerPosition) {
+    this(mode, position, preferredPosition, callerPosition, 0);
+  }
+
   public SnapshotSelector(Mode mode, long position, long preferredPosition) {
     this(mode, position, preferredPosition, 0);
   }
@@ -30,12 +42,20 @@ public record SnapshotSelector(
   }
 
   public SnapshotSelector toExact(long snapshot) {
-    return new SnapshotSelector(Mode.EXACT, snapshot, 0, callerPosition);
+    return new SnapshotSelector(Mode.EXACT, snapshot, 0, callerPosition, callAgeMillis);
+  }
+
+  public SnapshotSelector withCallAgeMillis(long ageMillis) {
+    return new SnapshotSelector(mode, position, preferredPosition, callerPosition, ageMillis);
   }
 
   /** Returns a selector that needs no barrier, and also includes {@code barrierSnapshot}. */
   public SnapshotSelector toAtLeast(long barrierSnapshot) {
     return new SnapshotSelector(
-        Mode.AT_LEAST, Math.max(position, barrierSnapshot), preferredPosition, callerPosition);
+        Mode.AT_LEAST,
+        Math.max(position, barrierSnapshot),
+        preferredPosition,
+        callerPosition,
+        callAgeMillis);
   }
 }

@@ -31,13 +31,27 @@ import java.util.stream.Stream;
  *
  * <p>A read of one key is refused, and succeeds once that is deleted. A scan or a read of more
  * could meet new overdue records every time, so it waits here, and only for those that were overdue
- * at first.
+ * at first. If their deletes take too long, a read-only call waits only for those that were overdue
+ * at its start, which are the same for each repeat.
  */
 final class OverdueReads {
   private static final int MAX_HELD_KEY_COUNT = 1 << 14;
 
+  /** Leaves time for an answer within the gateway's timeout. */
+  private static final long ANSWER_MARGIN_NANOS = Timing.MAX_LAG_NANOS;
+
   /** {@code keys} are the overdue records that remain. Without any, the read is running again. */
-  private record HeldRead(long overdueMillis, long deadlineNanos, List<Key> keys) {}
+  private record HeldRead(
+      long firstOverdueMillis, long callAgeMillis, long deadlineNanos, List<Key> keys) {
+    long getOverdueMillis(long nowNanos) {
+      return firstOverdueMillis
+          - (nowNanos >= deadlineNanos - ANSWER_MARGIN_NANOS ? callAgeMillis : 0);
+    }
+
+    HeldRead withKeys(List<Key> newKeys) {
+      return new HeldRead(firstOverdueMillis, callAgeMillis, deadlineNanos, newKeys);
+    }
+  }
 
   private final Environment environment;
   private final ExpirySweeper sweeper;
@@ -58,7 +72,10 @@ final class OverdueReads {
   /** Returns true if it has refused or held the request, so that {@code reply} must not be sent. */
   boolean tryWithholdReply(RecordStore store, Waiter<ReadQuery> waiter, ClientMessage reply) {
     HeldRead earlier = reads.isEmpty() ? null : reads.remove(waiter);
-    long overdueMillis = earlier == null ? sweeper.getOverdueMillis() : earlier.overdueMillis();
+    long overdueMillis =
+        earlier == null
+            ? sweeper.getOverdueMillis()
+            : earlier.getOverdueMillis(environment.getNanoTime());
     if (overdueMillis == 0) {
       return false;
     }
@@ -73,11 +90,15 @@ final class OverdueReads {
       if (comparison != null) {
         comparison.resetProgress();
       }
-      long deadlineNanos =
+      reads.put(
+          waiter,
           earlier == null
-              ? environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS
-              : earlier.deadlineNanos();
-      reads.put(waiter, new HeldRead(overdueMillis, deadlineNanos, keys));
+              ? new HeldRead(
+                  overdueMillis,
+                  getCallAgeMillis(waiter.request),
+                  environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS,
+                  keys)
+              : earlier.withKeys(keys));
       heldKeyCount += keys.size();
       timer.arm(Timing.TICK_NANOS);
     } else {
@@ -96,7 +117,8 @@ final class OverdueReads {
     long nowNanos = environment.getNanoTime();
     reads.forEach((waiter, read) -> {
       List<Key> keys = read.keys();
-      if (keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, read.overdueMillis()))
+      long overdueMillis = read.getOverdueMillis(nowNanos);
+      if (keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, overdueMillis))
           && keys.isEmpty()) {
         scheduler.accept(waiter);
       } else if (!keys.isEmpty() && nowNanos >= read.deadlineNanos()) {
@@ -118,6 +140,14 @@ final class OverdueReads {
     });
     reads.clear();
     heldKeyCount = 0;
+  }
+
+  private static long getCallAgeMillis(ReadQuery query) {
+    return switch (query.request()) {
+      case ReadRequest read -> Math.max(0, read.selector().callAgeMillis());
+      case ScanRequest scan -> Math.max(0, scan.selector().callAgeMillis());
+      default -> 0;
+    };
   }
 
   private static List<Key> listReadKeys(ReadQuery query, ClientMessage reply) {

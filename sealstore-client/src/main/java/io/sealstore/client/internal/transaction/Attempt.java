@@ -234,9 +234,9 @@ final class Attempt implements Validation.Source {
   }
 
   SnapshotSelector createSelector() {
-    return hasServedSnapshot()
-        ? SnapshotSelector.ofExact(snapshot)
-        : transaction.getSnapshotPolicy().createSelector();
+    SnapshotPolicy policy = transaction.getSnapshotPolicy();
+    return policy.addAgeOfReadOnlyCall(
+        hasServedSnapshot() ? SnapshotSelector.ofExact(snapshot) : policy.createSelector());
   }
 
   /** Returns whether {@code read} may use its reply. If not, this method has failed the read. */

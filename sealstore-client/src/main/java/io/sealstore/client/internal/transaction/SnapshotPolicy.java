@@ -1,5 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.log.LogIds;
@@ -23,6 +25,8 @@ final class SnapshotPolicy {
   private boolean hasBarrier;
 
   private @Nullable OverdueRecords overdueRecords;
+  private boolean isReadOnlyCall;
+  private long callStartNanos;
 
   SnapshotPolicy(Session session, TransactionOptions options) {
     this.session = session;
@@ -45,6 +49,21 @@ final class SnapshotPolicy {
         Math.max(minimumPosition, session.getKnownPosition()),
         preferredPosition,
         callerPosition);
+  }
+
+  /** Notes that a call starts now whose function cannot write. */
+  void startReadOnlyCall() {
+    isReadOnlyCall = true;
+    callStartNanos = session.environment.getNanoTime();
+  }
+
+  /** Any other call could commit on a record that has become overdue since its start (rule 13). */
+  SnapshotSelector addAgeOfReadOnlyCall(SnapshotSelector selector) {
+    if (!isReadOnlyCall) {
+      return selector;
+    }
+    long ageMillis = NANOSECONDS.toMillis(session.dispatcher.getRecentNanos() - callStartNanos);
+    return ageMillis > 0 ? selector.withCallAgeMillis(ageMillis) : selector;
   }
 
   /** Records the snapshot that the last selector has led to. */
