@@ -13,8 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A caller sends one request under two fixed ids through two clients, as over HTTP. */
 class FixedIdRepeatScenarioTest {
@@ -31,9 +29,6 @@ class FixedIdRepeatScenarioTest {
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-http-504-names-other-id.md",
-      withExceptions = AssertionFailedError.class)
   void namesOwnIdWhileEarlierIdIsUnresolved() {
     var _ =
         cluster

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.transaction.Outcome;
@@ -58,9 +59,18 @@ record FixedIdConfirmation(
             !isDecided.getAsBoolean()
                 && (failure == null
                     ? id.logId() == session.environment.getLogId()
-                    : failure instanceof NotAppliedException refusal
-                        && CONFIRMED_REASONS.contains(refusal.getReason())))
+                    : needsConfirmation(failure)))
         .thenCompose(needsLookup -> needsLookup ? lookUpOutcome(result) : result);
+  }
+
+  /** A {@link Repeat} can report an earlier id, whose outcome says nothing about this one. */
+  private boolean needsConfirmation(Throwable failure) {
+    if (failure instanceof OutcomeUnknownException unknown) {
+      String ownId = PrintableIds.formatId(id.cancellation(), id.logId());
+      return !unknown.getTransactionId().equals(ownId);
+    }
+    return failure instanceof NotAppliedException refusal
+        && CONFIRMED_REASONS.contains(refusal.getReason());
   }
 
   private CompletableFuture<TransactionResult<@Nullable Void>> lookUpOutcome(
