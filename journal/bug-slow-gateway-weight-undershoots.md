@@ -21,6 +21,8 @@ exactly 50 leaves 8 to 11 of 20 clients with a probability of only 0.62.
 **What remains.** Thresholds and probe times are random, so no bound holds for every seed. With 2 of 400 seeds the last client left the starved gateway after 3.0 and 3.2 s; the median is 2.0 s.
 The one such seed among 700 on a later commit was traced. The process runs for 1 ms of every 30, so a probe takes 1 to 60 ms by chance. The first 18 had a geometric mean of 4.9 times the reference, where about 7 is usual, and the first
 step came after 2.1 s instead of 0.9. O9 promises under 1 s only from twelve times on, so neither the gateway nor the promise is wrong. Only more probes would narrow the spread. The test keeps its limit and seed.
+A run of 6,000 seeds confirmed that cause: 5 missed the 3 s, each by at most 30 ms, at the end of a continuous distribution (67 from 2.6 s, 43 from 2.8 s). In all five the reference was steady at about 0.9 ms and the first step came after 2.0 to 2.4 s,
+because many probes took under 14 ms, where one adds at most 2 to the evidence instead of 8.
 
 **Cost.** The clients of a returned gateway make their handshakes at once if the gateway that they use is slow.
 
