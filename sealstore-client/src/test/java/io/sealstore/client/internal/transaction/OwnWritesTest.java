@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The expiry time of a record that the reading transaction has put. */
 class OwnWritesTest {
@@ -43,5 +44,29 @@ class OwnWritesTest {
         .containsExactly(Mutation.Kind.PUT_WITH_TIME_TO_LIVE, Mutation.Kind.PUT_WITH_EXPIRY_TIME);
     assertThat(mutations.get(0).millis()).isEqualTo(7000);
     assertThat(mutations.get(0).value()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-absolute-expiry-becomes-time-to-live.md",
+      withExceptions = AssertionError.class)
+  void keepsCallersExpiryTimeInMillisecondOfEstimate() {
+    AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
+    tx.put(HOLD, new byte[1], Duration.ofSeconds(7));
+    Instant estimate = getValue(tx.getRecord(HOLD)).orElseThrow().expiryTime().orElseThrow();
+    Instant expiryTime = Instant.ofEpochMilli(estimate.toEpochMilli());
+    Key otherHold = Key.of("hold", "other");
+    var page = tx.scan(ScanQuery.ofPartition(HOLD));
+    long requestId = cluster.receiveRequest(ScanRequest.class).requestId();
+    cluster.sendReply(new ScanReply(requestId, SNAPSHOT, List.of(), false, new byte[0]));
+    assertThat(page).isCompleted();
+
+    tx.put(otherHold, new byte[1], expiryTime);
+    assertThat(getValue(tx.getRecord(otherHold)).orElseThrow().expiryTime()).contains(expiryTime);
+    var unused = tx.commit();
+
+    Mutation mutation = cluster.acceptCommit().transaction().mutations().get(1);
+    assertThat(mutation.kind()).isEqualTo(Mutation.Kind.PUT_WITH_EXPIRY_TIME);
+    assertThat(mutation.millis()).isEqualTo(expiryTime.toEpochMilli());
   }
 }
