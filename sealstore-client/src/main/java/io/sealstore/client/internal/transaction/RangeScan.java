@@ -108,7 +108,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
                 write.key(),
                 write.value().clone(),
                 UNCOMMITTED_VERSION,
-                Mutation.toExpiryTime(attempt.getExpiryMillis(write))));
+                ExpiryEstimates.toExpiryTime(attempt.getExpiryMillis(write))));
       }
       if (comparison == 0) {
         return true;

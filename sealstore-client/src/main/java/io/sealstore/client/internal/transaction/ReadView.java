@@ -6,7 +6,6 @@ import io.sealstore.client.CounterPage;
 import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -91,7 +90,10 @@ class ReadView implements AsyncReadTransaction {
           convertValue(stored)
               .map(value ->
                   new VersionedRecord(
-                      key, value, stored.version(), Mutation.toExpiryTime(stored.expiryMillis()))));
+                      key,
+                      value,
+                      stored.version(),
+                      ExpiryEstimates.toExpiryTime(stored.expiryMillis()))));
     }
     return result;
   }

@@ -30,7 +30,7 @@ final class ReadWriteView extends ReadView implements AsyncTransaction {
 
   @Override
   public void put(Key key, byte[] value, Instant expiryTime) {
-    addMutation(Mutation.ofPut(key, value.clone(), expiryTime));
+    addMutation(attempt.writes.createExpiringPut(key, value, expiryTime));
   }
 
   @Override

@@ -34,12 +34,8 @@ final class WriteBuffer implements WriteOperations {
   private final List<Mutation> mutations = new ArrayList<>();
   private @Nullable Map<Key, Integer> indexesByKey;
   private @Nullable Map<Key, CounterUpdate> counterUpdates;
-
-  /** The time to live behind each estimated expiry time that a read has returned. */
-  private @Nullable Map<Long, Long> timesToLiveByEstimate;
-
+  private @Nullable ExpiryEstimates estimates;
   private volatile byte @Nullable [] storedResult;
-  private long estimateBaseMillis;
   private int writeCount;
   private int sizeBytes;
   private boolean isSealed;
@@ -56,7 +52,7 @@ final class WriteBuffer implements WriteOperations {
 
   @Override
   public void put(Key key, byte[] value, Instant expiryTime) {
-    addMutation(Mutation.ofPut(key, value.clone(), expiryTime));
+    addMutation(createExpiringPut(key, value, expiryTime));
   }
 
   @Override
@@ -188,33 +184,27 @@ final class WriteBuffer implements WriteOperations {
   /**
    * Returns the expiry time that a read of {@code write} reports. A time to live starts only at the
    * commit, so the result is then an estimate, and a put with it gets that time to live again.
+   * {@link ExpiryEstimates#toExpiryTime} converts it.
    */
   synchronized long getExpiryMillis(Mutation write, Environment environment) {
     if (write.kind() != Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
       return write.hasExpiry() ? write.millis() : Mutation.NO_EXPIRY;
     }
-    if (timesToLiveByEstimate == null) {
-      timesToLiveByEstimate = new HashMap<>();
-      estimateBaseMillis = environment.getWallClockMillis();
+    if (estimates == null) {
+      estimates = new ExpiryEstimates(environment.getWallClockMillis());
     }
-    timesToLiveByEstimate.put(estimateBaseMillis + write.millis(), write.millis());
-    return estimateBaseMillis + write.millis();
+    return estimates.addEstimate(write.millis());
+  }
+
+  synchronized Mutation createExpiringPut(Key key, byte[] value, Instant expiryTime) {
+    Duration timeToLive = estimates == null ? null : estimates.findTimeToLive(expiryTime);
+    return timeToLive == null
+        ? Mutation.ofPut(key, value.clone(), expiryTime)
+        : Mutation.ofPut(key, value.clone(), timeToLive);
   }
 
   synchronized void addMutation(Mutation mutation) {
     checkUnsealed();
-    Long timeToLiveMillis =
-        timesToLiveByEstimate != null && mutation.kind() == Mutation.Kind.PUT_WITH_EXPIRY_TIME
-            ? timesToLiveByEstimate.get(mutation.millis())
-            : null;
-    storeMutation(
-        timeToLiveMillis == null
-            ? mutation
-            : Mutation.ofPut(
-                mutation.key(), mutation.value(), Duration.ofMillis(timeToLiveMillis)));
-  }
-
-  private void storeMutation(Mutation mutation) {
     int index = findIndex(mutation.key());
     if (index >= 0) {
       reserveCapacity(0, mutation.getSizeBytes() - mutations.get(index).getSizeBytes());

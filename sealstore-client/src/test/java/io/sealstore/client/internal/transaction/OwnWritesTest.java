@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The expiry time of a record that the reading transaction has put. */
 class OwnWritesTest {
@@ -47,9 +46,6 @@ class OwnWritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-absolute-expiry-becomes-time-to-live.md",
-      withExceptions = AssertionError.class)
   void keepsCallersExpiryTimeInMillisecondOfEstimate() {
     AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
     tx.put(HOLD, new byte[1], Duration.ofSeconds(7));
