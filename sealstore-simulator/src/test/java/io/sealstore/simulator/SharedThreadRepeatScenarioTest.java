@@ -36,9 +36,6 @@ class SharedThreadRepeatScenarioTest {
   private final MessageRule replies = cluster.holdMessages(CommitReply.class);
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-java-other-client-forgets-unknown-commit.md",
-      withExceptions = AssertionFailedError.class)
   void remembersCommitAfterAnswerToOtherClient() {
     awaitUnknownId(sellSeat(first));
     cluster.runFor(Duration.ofSeconds(3));
@@ -63,9 +60,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-java-repeat-names-other-commit.md",
-      withExceptions = AssertionFailedError.class)
   void namesOwnCommitBesideThatOfOtherClient() {
     assertRepeatsNameCommitOf(second);
   }

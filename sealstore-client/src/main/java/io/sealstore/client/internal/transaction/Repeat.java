@@ -7,6 +7,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ final class Repeat<T extends @Nullable Object> {
   private final CompletableFuture<TransactionResult<T>> result;
   private final long startNanos;
 
-  /** The earlier commits of this request that may have applied. */
+  /** The earlier commits of this request that may have applied. An error names the first. */
   private final List<UnknownCommit> commits;
 
   /** Null unless a lookup has found one of them. */
@@ -42,7 +43,8 @@ final class Repeat<T extends @Nullable Object> {
     this.start = start;
     this.result = result;
     this.startNanos = session.environment.getNanoTime();
-    this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key));
+    this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key, session.sessionId));
+    commits.sort(Comparator.comparing(commit -> commit.senderSessionId != session.sessionId));
     // A concurrent call must not discard what this one is resolving.
     commits.stream()
         .filter(commit -> commit.isRepeatedBy(startNanos))
@@ -62,7 +64,8 @@ final class Repeat<T extends @Nullable Object> {
       CompletableFuture<TransactionResult<T>> result) {
     session.dispatcher.dispatchTask(
         () -> {
-          if (key == null || session.unresolvedCommits.listCommits(key).isEmpty()) {
+          if (key == null
+              || session.unresolvedCommits.listCommits(key, session.sessionId).isEmpty()) {
             start.run();
           } else {
             new Repeat<T>(session, options, key, start, result).resolveCommits();
@@ -84,6 +87,7 @@ final class Repeat<T extends @Nullable Object> {
               unknown.getTransactionId(),
               key,
               writes.getStoredResult(),
+              session.sessionId,
               startNanos,
               session.environment.getNanoTime()));
     }
@@ -96,7 +100,7 @@ final class Repeat<T extends @Nullable Object> {
         CompletableFuture.allOf(lookups)
             .handle((value, failure) -> {
               if (failure != null) {
-                reportUnknownOutcome(failure.getCause());
+                reportFailedLookup(failure.getCause());
               } else if (commits.isEmpty()) {
                 start.run();
               } else {
@@ -142,7 +146,7 @@ final class Repeat<T extends @Nullable Object> {
     var unused =
         duplicate.handle((value, failure) -> {
           if (failure == null) {
-            commits.forEach(session.unresolvedCommits::removeCommit);
+            recordAnswer();
             result.complete(value);
           } else if (failure instanceof NotAppliedException refusal
               && refusal.getReason() == NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED) {
@@ -160,10 +164,10 @@ final class Repeat<T extends @Nullable Object> {
     if (mayAwaitRestore()) {
       reportUnknownKey("the cluster was created anew, and a restore may still bring its key");
     } else if (commits.stream().noneMatch(commit -> commit.mayHaveExpired(nowNanos))) {
-      commits.forEach(session.unresolvedCommits::removeCommit);
+      recordAnswer();
       start.run();
     } else if (knownDuplicate != null) {
-      commits.forEach(session.unresolvedCommits::removeCommit);
+      recordAnswer();
       result.complete(knownDuplicate);
     } else {
       reportUnknownKey("its idempotency key may have expired");
@@ -176,6 +180,23 @@ final class Repeat<T extends @Nullable Object> {
     return session.getKnownPosition() < Layout.MIN_RESTORED_POSITION
         && commits.stream()
             .anyMatch(commit -> PrintableIds.parseId(commit.transactionId).logId() != logId);
+  }
+
+  private void recordAnswer() {
+    for (UnknownCommit commit : commits) {
+      if (commit.recordAnswer(session.sessionId)) {
+        session.unresolvedCommits.removeCommit(commit);
+      }
+    }
+  }
+
+  private void reportFailedLookup(@Nullable Throwable failure) {
+    String firstId = commits.get(0).transactionId;
+    reportUnknownOutcome(
+        failure instanceof OutcomeUnknownException other
+                && !other.getTransactionId().equals(firstId)
+            ? new OutcomeUnknownException(firstId, String.valueOf(other.getMessage()))
+            : failure);
   }
 
   private void reportUnknownKey(String detail) {
@@ -191,6 +212,7 @@ final class Repeat<T extends @Nullable Object> {
   private void reportUnknownOutcome(@Nullable Throwable failure) {
     for (UnknownCommit commit : commits) {
       commit.recordReport(session.environment.getNanoTime());
+      commit.addWaitingSession(session.sessionId);
       // A concurrent repeat that got an answer has removed it.
       session.unresolvedCommits.removeCommit(commit);
       session.unresolvedCommits.addCommit(commit);

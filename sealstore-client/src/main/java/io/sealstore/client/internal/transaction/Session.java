@@ -35,6 +35,9 @@ abstract class Session extends Requester {
   final TransactionCounters counters;
   final LastCommit lastCommit = new LastCommit();
 
+  /** Identifies this client in the {@link #unresolvedCommits}, which must not retain it. */
+  final long sessionId;
+
   /** The key or partition that the last holder had lost, until the next conflict on it; or 0. */
   private long reservedCauseHash;
 
@@ -58,6 +61,7 @@ abstract class Session extends Requester {
     this.recentPosition = shared.recentPosition();
     this.unresolvedCommits = shared.unresolvedCommits();
     this.counters = shared.counters();
+    this.sessionId = unresolvedCommits.createSessionId();
   }
 
   /** Returns the deadline of a call that starts now. Any thread may call this. */

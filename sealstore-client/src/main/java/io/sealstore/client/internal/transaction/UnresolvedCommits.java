@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The commits of one thread that a {@link Repeat} must resolve, by idempotency key. */
 final class UnresolvedCommits {
@@ -14,7 +15,13 @@ final class UnresolvedCommits {
   /** The oldest name is the first. */
   private final Map<String, List<UnknownCommit>> commitsByName = new LinkedHashMap<>();
 
+  private final AtomicLong lastSessionId = new AtomicLong();
   private long sizeBytes;
+
+  /** Any thread may call this. */
+  long createSessionId() {
+    return lastSessionId.incrementAndGet();
+  }
 
   void addCommit(UnknownCommit commit) {
     commitsByName.computeIfAbsent(commit.key.name(), name -> new ArrayList<>()).add(commit);
@@ -24,12 +31,14 @@ final class UnresolvedCommits {
     }
   }
 
-  /** Returns the commits of the request with {@code key}. */
-  List<UnknownCommit> listCommits(IdempotencyKey key) {
+  /** Returns the commits of the request with {@code key} that are open for the session. */
+  List<UnknownCommit> listCommits(IdempotencyKey key, long sessionId) {
     List<UnknownCommit> commits = commitsByName.get(key.name());
     return commits == null
         ? List.of()
-        : commits.stream().filter(commit -> !commit.isOfOtherRequest(key)).toList();
+        : commits.stream()
+            .filter(commit -> !commit.isOfOtherRequest(key) && commit.isOpenFor(sessionId))
+            .toList();
   }
 
   void removeCommit(UnknownCommit commit) {
