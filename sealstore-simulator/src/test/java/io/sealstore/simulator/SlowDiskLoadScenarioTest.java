@@ -46,13 +46,7 @@ class SlowDiskLoadScenarioTest {
   @ValueSource(ints = {400, 700})
   void commitsAndExpiresAfterLossesOnSlowDisks(int latencyMillis) {
     SimulatedClient client = cluster.connectClient();
-    cluster.waitForResult(
-        client
-            .getApi()
-            .commitConditionally(
-                TransactionOptions.DEFAULT,
-                Map.of(),
-                writes -> writes.put(Key.of("hold", "1"), new byte[1], TIME_TO_LIVE)));
+    putExpiringRecord(client);
     long latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
     cluster.getNodes(Role.STORAGE).forEach(node -> node.setDiskLatency(latencyNanos));
     for (int index = 0; index < WRITER_COUNT; index++) {
@@ -68,6 +62,20 @@ class SlowDiskLoadScenarioTest {
 
     assertThat(failureCount).isZero();
     assertThat(commitCount).isGreaterThan(2 * WRITER_COUNT);
+    assertRecordHasExpired();
+  }
+
+  private void putExpiringRecord(SimulatedClient client) {
+    cluster.waitForResult(
+        client
+            .getApi()
+            .commitConditionally(
+                TransactionOptions.DEFAULT,
+                Map.of(),
+                writes -> writes.put(Key.of("hold", "1"), new byte[1], TIME_TO_LIVE)));
+  }
+
+  private void assertRecordHasExpired() {
     assertThat(cluster.getVerdictOracle().getExpiryOracle().hasRecordExpiringBy(Long.MAX_VALUE))
         .isFalse();
   }
@@ -98,13 +106,44 @@ class SlowDiskLoadScenarioTest {
     assertNoUnknownOutcome(/* writerCount= */ 10);
   }
 
-  /** The simulator's disks have no bandwidth, so each replica receives its writes in one queue. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
+      withExceptions = AssertionFailedError.class)
+  void expiresOnSaturatedDisksWithLongQueue() {
+    putExpiringRecord(cluster.connectClient());
+    limitDiskBandwidth();
+    startWriters(/* writerCount= */ 60);
+
+    cluster.runFor(TIME_TO_LIVE.plusSeconds(10));
+
+    assertRecordHasExpired();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
+      withExceptions = AssertionFailedError.class)
+  void leavesNoOutcomeUnknownWhenSaturationStarts() {
+    limitDiskBandwidth();
+    startWriters(/* writerCount= */ 60);
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(unknownCount).isZero();
+  }
+
   private void assertNoUnknownOutcomeOnSaturatedDisks(int writerCount) {
+    limitDiskBandwidth();
+    assertNoUnknownOutcome(writerCount);
+  }
+
+  /** The simulator's disks have no bandwidth, so each replica receives its writes in one queue. */
+  private void limitDiskBandwidth() {
     limitBandwidth(sent ->
         sent.message() instanceof Write || sent.message() instanceof WriteMarkers
             ? sent.receiverId()
             : "");
-    assertNoUnknownOutcome(writerCount);
   }
 
   /** Each queue passes 500 KB/s. A message with an empty queue name is not delayed. */
@@ -135,11 +174,15 @@ class SlowDiskLoadScenarioTest {
             }));
   }
 
-  private void assertNoUnknownOutcome(int writerCount) {
+  private void startWriters(int writerCount) {
     SimulatedClient client = cluster.connectClient();
     for (int index = 0; index < writerCount; index++) {
       writeRepeatedly(client, Key.of("bulk", "p" + index));
     }
+  }
+
+  private void assertNoUnknownOutcome(int writerCount) {
+    startWriters(writerCount);
     cluster.runFor(Duration.ofSeconds(25));
     commitCount = 0;
     unknownCount = 0;
