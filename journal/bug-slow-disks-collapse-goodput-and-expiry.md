@@ -19,12 +19,58 @@ Successful puts in 21 s, from one run each on a busy machine; the first two colu
 
 No commit was unknown, and the hold expired in each. The reproductions of the earlier collapse and of the large commits' livelock still pass.
 
-**What remains.** A gateway admits by bytes, and its queue is first in, first out. On disks of 1 MB/s with 20 MB of puts in flight, 28 succeeded, 172 were unknown and nothing expired; 0.2.0 committed none.
-With 5 MB all succeeded. Letting sweeps go first was not built, because their repeats would starve the clients in a mass expiry. Refusing by the length of the queue was not built either.
+## Saturated links
 
-**A regression of this fix, open.** A developer (a model) found it in the simulator, with links of 500 KB/s from the gateways to the replicas and ten writers of 200 KB. Before the fix, 8 of 8 seeds committed at the link's rate.
-With it, 3 of 3 committed nothing. One batch takes 0.8 s there, as on a slow disk, so the window grows and causes a loss. Every later append is then lost too, even at the smallest window; that was not traced.
-A backoff after failed growth, and half the step with a factor of 1.8, each still failed in most seeds. The latency of read barriers, which wait on a full link but not for a disk, could tell the two apart and was not tried.
-The fix stays, because fsyncs of 300 ms are likelier than a saturated link of 4 Mbit/s.
+**Found by** a developer (a model) in the simulator, as a regression of that fix. With links of 500 KB/s from the gateways to the replicas and ten writers of 200 KB, nothing committed.
 
-**Test.** `SlowDiskLoadScenarioTest`, in which `leavesNoOutcomeUnknownOnSaturatedDisksWithLongQueue` and `leavesNoOutcomeUnknownOnSaturatedLinksWithShortQueue` are expected to fail.
+**Cause.** A batch took 0.8 s, as on a slow disk, so the window grew. Read barriers then waited behind two batches, all gateways counted as stalled, and the controller replaced the sequencer.
+An entry got its offset before its transfer, so it became a hole until the hole timeout had doubled four times. Each new epoch reset that timeout, and one began every 2.3 s.
+
+**Fix**, with the commits and unknown outcomes in 30 s that four seeds had after each step. One link carries 75.
+
+| Step | Committed | Unknown |
+|---|---|---|
+| Before | 0 | 30 |
+| The probe after a hole measures the link. On a slow one, an entry asks for its offset after its transfer. | 33-38 | 5-11 |
+| The base latency starts at the grant, so it excludes the transfer. | 45-55 | 4-9 |
+| A batch is no larger than the free window, which a slow link shrinks to 16 KiB. | 27-41 | 14-19 |
+| A gateway allows for its own transfers before it sends its clients away. | 75-81 | 0 |
+
+The third step alone was worse, because clients changed gateways more often, and sent every commit again. It stays, because at a third of the rate, 22 to 25 commit with it and 0 to 8 without.
+A first version measured from the lost request, which includes the hole's timeout. It took slow disks for slow links, and nothing committed on saturated disks.
+Earlier, a backoff after failed growth, and half the step with a factor of 1.8, each failed in most seeds.
+
+A transfer can outlast the check that a commit has read no overdue record, so `tryWithdraw` now runs again before the `BindRequest`.
+
+## Long queues
+
+**Found by** the same tester. On disks of 1 MB/s with 20 MB of puts in flight, 28 succeeded, 172 were unknown and nothing expired.
+
+**Cause.** Until its first loss a gateway had no window, so one burst occupied the disks for 20 s with entries that became no-ops.
+It admitted by bytes, so commits left its queue at their deadlines. Sweeps, whose timeout is 2 s, never did.
+
+**Fix.**
+
+- The window always applies. It starts at 1 MiB, and grows only while it is reached.
+- Once a full window has had a long latency, `DrainRate` measures the throughput. A new commit that would queue for over half of its time is refused. A refusal from the queue would come too late: after 2 s the client has sent a copy.
+- Sweeps then skip the queue, with at most half of the bytes.
+
+| Simulated disks, writers, bytes | Committed, unknown in 30 s: before | After | A record of 20 s expires at: before | After |
+|---|---|---|---|---|
+| 500 KB/s, 60, 200,000 | 0, 160 | 74, 0 | 53 s | 24 s |
+| 1 MB/s, 100, 200,000 | 40-71, 153-162 | 150, 0 | 27 s | 24 s |
+
+Estimating the rate as window divided by latency left 25 to 58 unknown, because the latency lags behind the window.
+With a window that grows only while it is reached, one fast sync as the base latency halved the rate on disks of 700 ms in 4 of 12 seeds. So the base now falls over four round trips.
+
+**Cost.** A burst of 16 MiB at a gateway that has never had one takes four more round trips, and other commits wait behind an unsplit entry that fills the window. Peak throughput was not measured again.
+
+## saturation-starts-with-unknown-outcomes
+
+**Open.** A gateway knows the rate only after an append has completed. In the runs above, 50 to 108 commits of the first 25 s were unknown. Refusing earlier would refuse the backlog of every failover.
+On saturated links with a long queue, clients still change gateways at times, and the next one admits too much: up to 32 of 108 outcomes with 60 writers, and up to 1,074 of 2,590 with 1,000 writers of 10 KB.
+
+## Tests
+
+`SlowDiskLoadScenarioTest`, in which `leavesNoOutcomeUnknownWhenSaturationStarts` is expected to fail.
+`LogClientTest`: `limitsBurstAfterLightLoadWithoutLoss` and `bindsEntryAfterItsTransferUnlessWithdrawnMeanwhile`.

@@ -19,4 +19,7 @@ They now take up to 8 s and 9.8 s.
 **Open.** An independent tester (a model) of the tests pointed out that the first version had been left without a test. It fails with 6 of 10 seeds: commits take over 50 s, or the epoch changes more often.
 Every replica then counts as failed at times, which exceeds the tolerance. A longer limit than 10 s would only move the boundary, and delay the replacement of every disk that really hangs.
 
+A prototype let `MonitoredDisk` report a hang only after twice its longest recent task, and at least 10 s. With 20 seeds every commit then took at most 25 s, but three reached epoch 6 or 7, where the test allows 5.
+It was not kept, because the test would still fail. The likely rest, not traced, is in `Reconfiguration`, whose waits are fixed multiples of 10 s.
+
 **Tests.** `commitsBeforeAndAfterFailoverWhileAllDisksHangAtTimes` is the first version with 20 seeds, and is expected to fail. `recoversOnceAllDisksHaveStoppedHanging` checks that the cluster heals afterwards.

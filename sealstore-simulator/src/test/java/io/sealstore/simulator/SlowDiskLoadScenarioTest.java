@@ -86,17 +86,11 @@ class SlowDiskLoadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
-      withExceptions = AssertionFailedError.class)
   void leavesNoOutcomeUnknownOnSaturatedDisksWithLongQueue() {
     assertNoUnknownOutcomeOnSaturatedDisks(/* writerCount= */ 60);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
-      withExceptions = AssertionFailedError.class)
   void leavesNoOutcomeUnknownOnSaturatedLinksWithShortQueue() {
     limitBandwidth(sent ->
         sent.senderId().startsWith("gateway") && sent.receiverId().startsWith("storage")
@@ -107,9 +101,6 @@ class SlowDiskLoadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
-      withExceptions = AssertionFailedError.class)
   void expiresOnSaturatedDisksWithLongQueue() {
     putExpiringRecord(cluster.connectClient());
     limitDiskBandwidth();

@@ -1,17 +1,22 @@
 package io.sealstore.log.client;
 
 import io.sealstore.protocol.runtime.Timing;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the bytes that an appender has in flight after a loss. A replica still writes the entries
- * that become no-ops, so resending everything at once would keep its disk too busy for any entry to
- * be acknowledged in time. The limit doubles with each round trip that has little queueing.
+ * Limits the bytes that an appender has in flight. A replica still receives and writes the entries
+ * that become no-ops, so a burst or its resends would keep a slow link or disk too busy for any
+ * entry to be acknowledged in time. A full window doubles with each round trip that has little
+ * queueing. See journal/bug-slow-disks-collapse-goodput-and-expiry.md.
  */
 final class AppendWindow {
-  private static final long MIN_BYTES = 256 << 10;
+  /** A limit grows beyond this only while it is reached, so the path has carried half of it. */
+  private static final long INITIAL_BYTES = 1 << 20;
 
-  /** Above what a gateway admits. From here on there is no limit until the next loss. */
-  private static final long MAX_BYTES = 64 << 20;
+  private static final long BYTES_AFTER_LOSS = 256 << 10;
+
+  /** Only a slow link lowers the limit this far. Read barriers wait behind the bytes on it. */
+  private static final long MIN_BYTES = 16 << 10;
 
   /** Well below the longest timeout of a hole. */
   private static final long MAX_LATENCY_NANOS = Timing.MAX_LAG_NANOS / 2;
@@ -19,32 +24,70 @@ final class AppendWindow {
   /** A write can wait for the sync of the previous group before its own starts. */
   private static final int BASE_LATENCY_FACTOR = 2;
 
-  private long limitBytes = MAX_BYTES;
+  /** The base latency falls over this many round trips, because one fast sync says little. */
+  private static final int BASE_LATENCY_ROUND_COUNT = 4;
 
-  /** The lowest latency since the limit was last at its minimum. No smaller limit lowers it. */
+  private long limitBytes = INITIAL_BYTES;
+  private long lastFullNanos = Long.MIN_VALUE;
+
+  /**
+   * Falls towards the shortest time from a grant to its completion since the limit was last at most
+   * {@link #BYTES_AFTER_LOSS}. It excludes the transfer over a slow link, on which more bytes only
+   * queue.
+   */
   private long baseLatencyNanos;
 
-  boolean isLimited() {
-    return limitBytes < MAX_BYTES;
+  /** Null unless the window has been full ever since a latency was too high. */
+  private @Nullable DrainRate saturatedRate;
+
+  long getLimitBytes() {
+    return limitBytes;
   }
 
-  /** The next entry's own size is left out, so that one of any size can be sent. */
-  boolean isFull(long inFlightBytes) {
-    return inFlightBytes >= limitBytes;
+  /** Returns how long {@code sizeBytes} take to pass, or 0 unless the path is saturated. */
+  long estimateDrainNanos(long sizeBytes) {
+    return saturatedRate == null ? 0 : saturatedRate.estimateDrainNanos(sizeBytes);
+  }
+
+  /** {@code inFlightBytes} includes the entry that was sent. */
+  void recordSend(long inFlightBytes, long nowNanos) {
+    if (inFlightBytes >= limitBytes) {
+      lastFullNanos = nowNanos;
+    }
   }
 
   void recordLoss() {
-    limitBytes = MIN_BYTES;
+    limitBytes = Math.min(limitBytes, BYTES_AFTER_LOSS);
   }
 
-  void recordCompletion(int entryBytes, long latencyNanos) {
-    if (isLimited()) {
-      baseLatencyNanos =
-          limitBytes == MIN_BYTES ? latencyNanos : Math.min(baseLatencyNanos, latencyNanos);
-      limitBytes =
-          latencyNanos <= Math.max(MAX_LATENCY_NANOS, BASE_LATENCY_FACTOR * baseLatencyNanos)
-              ? limitBytes + entryBytes
-              : Math.max(MIN_BYTES, limitBytes - entryBytes / 2);
+  /** {@code inFlightBytes} includes {@code entryBytes}. */
+  void recordCompletion(
+      int entryBytes, long inFlightBytes, long sendNanos, long grantNanos, long nowNanos) {
+    long latencyNanos = nowNanos - sendNanos;
+    long writeNanos = nowNanos - grantNanos;
+    long windowBytes = Math.max(limitBytes, inFlightBytes);
+    if (limitBytes <= BYTES_AFTER_LOSS) {
+      baseLatencyNanos = writeNanos;
+    } else if (writeNanos < baseLatencyNanos) {
+      baseLatencyNanos -=
+          (baseLatencyNanos - writeNanos) / (BASE_LATENCY_ROUND_COUNT * windowBytes) * entryBytes;
+    }
+    boolean wasFull = lastFullNanos >= sendNanos;
+    boolean hasQueue =
+        latencyNanos > Math.max(MAX_LATENCY_NANOS, BASE_LATENCY_FACTOR * baseLatencyNanos);
+    if (!wasFull) {
+      saturatedRate = null;
+    } else if (saturatedRate != null) {
+      saturatedRate.recordCompletion(entryBytes, sendNanos, nowNanos);
+    } else if (hasQueue) {
+      saturatedRate = new DrainRate();
+      saturatedRate.recordCompletion(windowBytes, sendNanos, nowNanos);
+    }
+    if (hasQueue) {
+      boolean isLinkSlow = grantNanos - sendNanos > writeNanos;
+      limitBytes = Math.max(isLinkSlow ? MIN_BYTES : BYTES_AFTER_LOSS, limitBytes - entryBytes / 2);
+    } else if (wasFull || limitBytes < INITIAL_BYTES) {
+      limitBytes += entryBytes;
     }
   }
 }

@@ -48,7 +48,7 @@ public final class LogAppender {
 
   private record WaitingAppend(Append append, long grantTimeoutNanos) {}
 
-  private record LogPosition(long epoch, long offset, long requestNanos) {}
+  private record LogPosition(long epoch, long offset, long requestNanos, long grantNanos) {}
 
   private final NodeContext context;
   private final Environment environment;
@@ -91,18 +91,41 @@ public final class LogAppender {
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
   public void completeAppend(Append append) {
     LogPosition position = writes.remove(append);
-    if (position != null) {
-      window.recordCompletion(
-          append.getEntryBytes(), environment.getNanoTime() - position.requestNanos());
-    } else {
+    if (position == null) {
       waitingAppends.removeIf(waiting -> waiting.append().equals(append));
       removeRequests(request -> request.append().equals(append)).forEach(this::recordReply);
+    } else {
+      window.recordCompletion(
+          append.getEntryBytes(),
+          append.getEntryBytes() + sumInFlightBytes(),
+          position.requestNanos(),
+          position.grantNanos(),
+          environment.getNanoTime());
     }
+  }
+
+  /**
+   * Returns how long appending {@code sizeBytes} takes, or 0 unless disks or links are saturated.
+   */
+  public long estimateDrainNanos(long sizeBytes) {
+    return window.estimateDrainNanos(sizeBytes);
   }
 
   /** Returns the number of appends that have no offset yet. */
   public int getAwaitingGrantCount() {
     return waitingAppends.size() + requests.size();
+  }
+
+  /** Returns how many more bytes the window allows. Unless it is positive, a new append waits. */
+  public long computeFreeBytes() {
+    return waitingAppends.isEmpty() ? window.getLimitBytes() - sumInFlightBytes() : 0;
+  }
+
+  /** Returns how long the entries in flight may occupy a link that has proved slow, or else 0. */
+  public long computeLinkDelayNanos() {
+    return transferTimeout.getSlowdownFactor() > 1
+        ? transferTimeout.computeTimeoutNanos(computeSentBytes(sumInFlightBytes()))
+        : 0;
   }
 
   /** The caller would by now have completed any append at or below {@code offset}. */
@@ -124,23 +147,30 @@ public final class LogAppender {
     }
   }
 
+  /** The next entry's own size is left out, so that one of any size can be sent. */
   private boolean canSend() {
     return context.layouts().getLayout().isBootstrapped()
         && environment.getNanoTime() >= discardEndNanos
-        && !(window.isLimited() && window.isFull(sumInFlightBytes()));
+        && sumInFlightBytes() < window.getLimitBytes();
   }
 
   /** A grant can name any stripe, so a node that does not reach them all must stage. */
   private boolean trySendAppend(WaitingAppend waiting) {
     Append append = waiting.append();
     StagingSettings staging = context.staging();
+    long slowdownFactor = transferTimeout.getSlowdownFactor();
+    // On a slow link an entry also waits for the earlier ones, and its offset would become a hole.
+    long transferBytes = append.getEntryBytes() + (slowdownFactor > 1 ? sumInFlightBytes() : 0);
+    boolean isSlowTransfer =
+        slowdownFactor > 1 && transferBytes * slowdownFactor >= staging.transferBytes();
     // An exclusive entry has no transactions, so nobody waits for its extra round trip.
     boolean awaitsTransfer =
-        append.getRecordCount() == Append.EXCLUSIVE
-            ? staging.isEnabled()
-            : append.getEntryBytes() >= staging.transferBytes();
+        isSlowTransfer
+            || (append.getRecordCount() == Append.EXCLUSIVE
+                ? staging.isEnabled()
+                : append.getEntryBytes() >= staging.transferBytes());
     if (staging.isEnabled() || awaitsTransfer || !probe.reachesAllStripes()) {
-      return tryStage(append, awaitsTransfer);
+      return tryStage(append, awaitsTransfer, transferBytes - append.getEntryBytes());
     }
     requestGrant(append, waiting.grantTimeoutNanos());
     return true;
@@ -157,7 +187,21 @@ public final class LogAppender {
     return sizeBytes;
   }
 
-  private boolean tryStage(Append append, boolean awaitsTransfer) {
+  /** Each replica of a stripe receives its own copy of {@code entryBytes}. */
+  private long computeSentBytes(long entryBytes) {
+    return entryBytes * (2L * context.layouts().getLayout().tolerance() + 1);
+  }
+
+  /** The replies to a probe wait for the link but not for a disk, so they measure the link. */
+  private boolean tryStartProbe(long failedSendNanos) {
+    long sentBytes = computeSentBytes(sumInFlightBytes());
+    long startNanos = environment.getNanoTime();
+    return probe.tryStartProbe(
+        failedSendNanos,
+        () -> transferTimeout.recordTransfer(sentBytes, environment.getNanoTime() - startNanos));
+  }
+
+  private boolean tryStage(Append append, boolean awaitsTransfer, long precedingBytes) {
     List<Group> stripes = context.layouts().getLayout().stripes();
     int stripeIndex =
         probe.findStripeIndex(awaitsTransfer ? stagedCount++ : selectStripeIndex(stripes.size()));
@@ -171,7 +215,7 @@ public final class LogAppender {
             append,
             /* isStaged= */ true,
             bindTimeout.getTimeoutNanos(),
-            (long) entry.length * stripe.members().size());
+            computeSentBytes(precedingBytes + entry.length));
     long requestId = batch.requestId();
     // The replicas come first, so that a pause between the sends leaves no hole.
     environment.sendToGroup(
@@ -179,11 +223,20 @@ public final class LogAppender {
     var request =
         new BindRequest(batch, stripeIndex, append.getRecordCount(), append.mayUseReserve());
     if (awaitsTransfer) {
-      transfers.awaitTransfer(requestId, stripe, () -> sendToSequencer(request));
+      transfers.awaitTransfer(requestId, stripe, () -> bindTransferredEntry(append, request));
     } else {
       sendToSequencer(request);
     }
     return true;
+  }
+
+  /** A transfer can take seconds. No bind names a withdrawn entry, so it has no effect. */
+  private void bindTransferredEntry(Append append, BindRequest request) {
+    if (append.tryWithdraw()) {
+      requests.remove(request.batch().requestId());
+    } else {
+      sendToSequencer(request);
+    }
   }
 
   /** Each request has a new id, so that at most one grant is used per append (rule 1). */
@@ -217,6 +270,7 @@ public final class LogAppender {
     requests.put(
         request.requestId(),
         new PendingRequest(append, isStaged, environment.getNanoTime(), timeoutNanos, sentBytes));
+    window.recordSend(sumInFlightBytes(), environment.getNanoTime());
     timer.arm(Timing.TICK_NANOS);
     return request;
   }
@@ -254,11 +308,16 @@ public final class LogAppender {
     if (request != null && request.isStaged()) {
       recordReply(request);
       if (bound.offset() != Grant.NO_OFFSET) {
-        writes.put(
-            request.append(), new LogPosition(bound.epoch(), bound.offset(), request.sendNanos()));
+        addWrite(request, bound.epoch(), bound.offset());
       }
       request.append().handlePosition(bound.epoch(), bound.offset(), bound.filterOutput());
     }
+  }
+
+  private void addWrite(PendingRequest request, long epoch, long offset) {
+    writes.put(
+        request.append(),
+        new LogPosition(epoch, offset, request.sendNanos(), environment.getNanoTime()));
   }
 
   private void recordReply(PendingRequest request) {
@@ -271,7 +330,7 @@ public final class LogAppender {
     Predicate<LogPosition> isFilled =
         position -> position.epoch() == filled.epoch() && position.offset() == filled.offset();
     for (LogPosition position : writes.values()) {
-      if (isFilled.test(position) && probe.tryStartProbe(position.requestNanos())) {
+      if (isFilled.test(position) && tryStartProbe(position.requestNanos())) {
         discardEndNanos = environment.getNanoTime() + Filled.DISCARD_NANOS;
         environment.schedule(Filled.DISCARD_NANOS, this::sendWaitingAppends);
       }
@@ -283,7 +342,7 @@ public final class LogAppender {
     Append append = request.append();
     append.handlePosition(grant.epoch(), grant.offset(), grant.filterOutput());
     if (grant.offset() != Grant.NO_OFFSET) {
-      writes.put(append, new LogPosition(grant.epoch(), grant.offset(), request.sendNanos()));
+      addWrite(request, grant.epoch(), grant.offset());
       var write =
           new Write(grant.epoch(), grant.offset(), append.createEntry(), append.mayUseReserve());
       environment.sendToGroup(context.layouts().getLayout().getStripe(grant.offset()), write);
@@ -336,7 +395,7 @@ public final class LogAppender {
           }
           // An unfinished transfer leaves no hole, which would otherwise start the probe.
           if (transfers.tryCancelTransfer(request.getKey())) {
-            var _ = probe.tryStartProbe(request.getValue().sendNanos());
+            var _ = tryStartProbe(request.getValue().sendNanos());
           }
           return removed.add(request.getValue());
         });

@@ -25,6 +25,7 @@ final class StripeProbe {
   private final Counter probeCount;
   private int[] replicaMasksByStripe = {};
   private int unreachableCount;
+  private Runnable onStripeReached = () -> {};
   private long requestId;
   private long startNanos = Long.MIN_VALUE;
 
@@ -40,9 +41,15 @@ final class StripeProbe {
 
   /** Starts a probe and returns true, unless one has started since the failed request was sent. */
   boolean tryStartProbe(long failedSendNanos) {
+    return tryStartProbe(failedSendNanos, () -> {});
+  }
+
+  /** Also runs {@code onStripeReached} for each stripe that answers the new probe. */
+  boolean tryStartProbe(long failedSendNanos, Runnable onStripeReached) {
     if (failedSendNanos <= startNanos) {
       return false;
     }
+    this.onStripeReached = onStripeReached;
     startProbe();
     return true;
   }
@@ -106,7 +113,10 @@ final class StripeProbe {
     if (stripeIndex >= 0 && !reachesStripe(stripeIndex)) {
       Group stripe = getLayout().stripes().get(stripeIndex);
       replicaMasksByStripe[stripeIndex] |= 1 << stripe.getIndex(reply.replica());
-      unreachableCount -= reachesStripe(stripeIndex) ? 1 : 0;
+      if (reachesStripe(stripeIndex)) {
+        unreachableCount--;
+        onStripeReached.run();
+      }
     }
   }
 }

@@ -8,6 +8,9 @@ final class TransferTimeout {
   /** The timeout of a smaller request says nothing about the link's rate. */
   private static final long MIN_SAMPLE_BYTES = 1 << 20;
 
+  /** The transfer time of fewer bytes is mostly the round trip. */
+  private static final long MIN_MEASURED_BYTES = 64 << 10;
+
   private static final Backoff NANOS_PER_BYTE =
       Backoff.ofDoublings(Timing.TRANSFER_NANOS_PER_BYTE, 6);
 
@@ -15,6 +18,19 @@ final class TransferTimeout {
 
   long computeTimeoutNanos(long sentBytes) {
     return sentBytes * nanosPerByte;
+  }
+
+  /** Returns by which factor the allowance per byte exceeds that of a link of the assumed rate. */
+  long getSlowdownFactor() {
+    return nanosPerByte / NANOS_PER_BYTE.initialNanos();
+  }
+
+  /** Allows at least twice the {@code durationNanos} in which {@code sentBytes} have arrived. */
+  void recordTransfer(long sentBytes, long durationNanos) {
+    if (sentBytes >= MIN_MEASURED_BYTES) {
+      nanosPerByte =
+          Math.clamp(2 * durationNanos / sentBytes, nanosPerByte, NANOS_PER_BYTE.maximumNanos());
+    }
   }
 
   void recordTimeout(long sentBytes) {

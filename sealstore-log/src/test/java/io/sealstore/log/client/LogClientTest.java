@@ -11,6 +11,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
@@ -42,6 +43,7 @@ class LogClientTest {
   private final TestNode sequencer = new TestNode(network, "sequencer");
   private final TestNode replica = new TestNode(network, "s1");
   private final List<String> events = new ArrayList<>();
+  private boolean withdrawsAppends;
 
   @BeforeEach
   void startFirstEpoch() {
@@ -102,6 +104,39 @@ class LogClientTest {
     network.advanceTime(30);
 
     assertThat(sequencer.takeMessages(GrantRequest.class)).hasSize(2);
+  }
+
+  @Test
+  void limitsBurstAfterLightLoadWithoutLoss() {
+    var appender = new LogAppender(client.context);
+    for (int offset = 1; offset <= 200; offset++) {
+      Append append = createAppend("single", 400_000);
+      appender.startAppend(append);
+      network.advanceTime(1);
+      sendGrant(sequencer.takeMessages(GrantRequest.class).getLast(), offset);
+      appender.completeAppend(append);
+    }
+
+    IntStream.range(0, 10).forEach(_ -> appender.startAppend(createAppend("burst", 400_000)));
+    network.advanceTime(1);
+
+    assertThat(sequencer.takeMessages(GrantRequest.class)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bindsEntryAfterItsTransferUnlessWithdrawnMeanwhile(boolean isWithdrawn) {
+    new LogAppender(client.context).startAppend(createAppend("large", 2_000_000));
+    network.advanceTime(1);
+    long requestId = replica.takeMessages(ConfirmRequest.class).getLast().requestId();
+
+    withdrawsAppends = isWithdrawn;
+    replica.sendMessage(client, new Confirm(requestId, createMember("s1")));
+    replica.sendMessage(client, new Confirm(requestId, createMember("s2")));
+
+    assertThat(sequencer.takeMessages(BindRequest.class)).hasSize(isWithdrawn ? 0 : 1);
+    network.advanceTime(2000);
+    assertThat(events).as("losses for lack of a reply").hasSize(isWithdrawn ? 0 : 1);
   }
 
   /** The entry takes 20 s, far beyond the longest timeout for a link of the assumed rate. */
@@ -317,6 +352,11 @@ class LogClientTest {
 
       @Override
       public void handlePosition(long epoch, long offset, byte[] filterOutput) {}
+
+      @Override
+      public boolean tryWithdraw() {
+        return withdrawsAppends;
+      }
 
       @Override
       public void handleLoss() {

@@ -1,9 +1,12 @@
 package io.sealstore.transaction.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.Key;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -114,6 +117,26 @@ final class AdmissionControl {
 
   static Refusal createRefusal(long requestId) {
     return new Refusal(requestId, Refusal.Reason.OVERLOADED, "the gateway is overloaded");
+  }
+
+  /**
+   * Returns null if {@code request} has time to wait for {@code queueNanos}. Once admitted, a
+   * commit that reaches its deadline has an unknown outcome.
+   */
+  @Nullable Refusal checkQueueDelay(CommitRequest request, long queueNanos) {
+    if (queueNanos == 0
+        || queueNanos
+            <= MILLISECONDS.toNanos(request.remainingMillis())
+                / 8
+                * getShareEighths(request.priority())) {
+      return null;
+    }
+    refusalCount.increment();
+    shedCount.increment();
+    return new Refusal(
+        request.requestId(),
+        Refusal.Reason.OVERLOADED,
+        "the log's disks or links are saturated, and the gateway's queue is too long for the timeout");
   }
 
   Refusal createDiskFullRefusal(long requestId) {
@@ -304,17 +327,19 @@ final class AdmissionControl {
   /** The request's own size is left out, so that a large one is not starved by small ones. */
   private boolean exceedsByteLimit(
       Load total, Load own, Priority priority, boolean isContinuation) {
-    int eighths =
-        switch (priority) {
-          case LOW -> 2;
-          case NORMAL -> 4;
-          case HIGH -> 6;
-        };
-    long limitBytes = maxInFlightBytes / 8 * (eighths + (isContinuation ? 2 : 0));
+    long limitBytes = maxInFlightBytes / 8 * (getShareEighths(priority) + (isContinuation ? 2 : 0));
     // At no priority can one connection fill the part for new transactions of normal priority.
     long shareBytes = Math.min(limitBytes / (activeSessionCount + 1), maxInFlightBytes / 4);
     return total.sizeBytes >= limitBytes
         || (total.sizeBytes >= maxInFlightBytes / 4 && own.sizeBytes >= shareBytes);
+  }
+
+  private static int getShareEighths(Priority priority) {
+    return switch (priority) {
+      case LOW -> 2;
+      case NORMAL -> 4;
+      case HIGH -> 6;
+    };
   }
 
   private void sampleLoad() {

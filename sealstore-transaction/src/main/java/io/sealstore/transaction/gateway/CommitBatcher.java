@@ -69,6 +69,7 @@ final class CommitBatcher {
   final CompletionTracker appends = new CompletionTracker();
 
   final OverdueGuard overdueGuard;
+  final CommitBacklog backlog;
 
   private final Environment environment;
   private final GatewaySettings settings;
@@ -93,8 +94,6 @@ final class CommitBatcher {
   private final Counter droppedCount;
   private final Counter discardedUploadCount;
   private final Counter uploadRefusalCount;
-  private long queuedBytes;
-  private long uploadBytes;
   private int unansweredCount;
   private long lastProgressNanos;
 
@@ -113,6 +112,7 @@ final class CommitBatcher {
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
+    this.backlog = new CommitBacklog(appender, uploader, settings.maxBatchBytes());
     this.clock = new ClusterClock(context, () -> {});
     this.overdueGuard = new OverdueGuard(environment, readers, router, clock);
     this.conflictReader = new ConflictReader(router, overdueGuard);
@@ -182,7 +182,7 @@ final class CommitBatcher {
   }
 
   private void startCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
-    if (uploadBytes >= settings.maxInFlightBytes() / 4
+    if (backlog.uploadBytes >= settings.maxInFlightBytes() / 4
         && uploader.shouldSplit(submission.transaction().mutations())) {
       uploadRefusalCount.increment();
       call.sendReply(
@@ -217,7 +217,7 @@ final class CommitBatcher {
 
   /** Uploads are slow, and must not take the bytes of other requests, even of their connection. */
   private void moveToUploadBytes(ClientCall call, long sizeBytes) {
-    uploadBytes += sizeBytes;
+    backlog.uploadBytes += sizeBytes;
     call.admission().addBytes(call.session(), -sizeBytes);
   }
 
@@ -242,13 +242,14 @@ final class CommitBatcher {
     }
     var commit =
         new Commit(call, submission, handler, split, nowNanos, expiryCheck, appends.startRequest());
+    boolean skipsQueue = backlog.trySkipQueue(submission.transaction(), call.sizeBytes());
     // At the end of a long queue, a check would be outdated every time.
-    enqueueCommit(commit, /* isFirst= */ hasCheckedExpiry);
+    enqueueCommit(commit, /* isFirst= */ hasCheckedExpiry || skipsQueue);
   }
 
   private void enqueueCommit(Commit commit, boolean isFirst) {
     Deque<Commit> target = commit.split() == null ? queue : splitQueue;
-    queuedBytes += commit.split() == null ? commit.call().sizeBytes() : 0;
+    backlog.queuedBytes += commit.split() == null ? commit.call().sizeBytes() : 0;
     if (isFirst) {
       target.addFirst(commit);
     } else {
@@ -285,15 +286,17 @@ final class CommitBatcher {
     while (!queue.isEmpty()
         && diskPressure.acceptsDeletes()
         && appender.getAwaitingGrantCount() < maxRequestCount
-        && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
+        && appender.computeFreeBytes() > 0
+        && (backlog.queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
       List<Commit> commits =
           new ArrayList<>(Math.min(queue.size(), Position.MAX_RECORDS_PER_ENTRY));
+      long maxBatchBytes = Math.min(settings.maxBatchBytes(), appender.computeFreeBytes());
       int batchBytes = 0;
       while (!queue.isEmpty()
           && commits.size() < Position.MAX_RECORDS_PER_ENTRY
-          && batchBytes < settings.maxBatchBytes()) {
+          && batchBytes < maxBatchBytes) {
         Commit commit = queue.removeFirst();
-        queuedBytes -= commit.call().sizeBytes();
+        backlog.recordDequeue(commit.call().sizeBytes());
         if (!tryDropCommit(commit, nowNanos) && !tryCheckExpiry(commit, nowNanos)) {
           commits.add(commit);
           batchBytes += (int) commit.call().sizeBytes();

@@ -222,7 +222,7 @@ public final class Gateway {
     }
   }
 
-  /** Returns null if the disks and the readers have space for {@code request}. */
+  /** Returns null if the disks, the readers and the queue have space for {@code request}. */
   private @Nullable Refusal checkCapacity(CommitRequest request) {
     if (diskPressure.isFull() && !(diskPressure.acceptsDeletes() && hasOnlyDeletes(request))) {
       diskFullRefusalCount.increment();
@@ -237,7 +237,8 @@ public final class Gateway {
               + " exceed its memory limit; see the cluster's status for remedies";
       return new Refusal(request.requestId(), Refusal.Reason.MEMORY_FULL, detail);
     }
-    return null;
+    return admission.checkQueueDelay(
+        request, batcher.backlog.estimateQueueNanos(request.transaction()));
   }
 
   /** Deletes end a lack of space, so the record of their idempotency key does not count. */

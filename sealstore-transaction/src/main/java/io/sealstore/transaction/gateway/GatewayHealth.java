@@ -152,7 +152,9 @@ final class GatewayHealth {
     }
     // Short stalls of the commits and of each shard can follow each other without a gap.
     long lagNanos = Math.min(clock.getTickNanos() - lagStartNanos, stallNanos);
-    if (lagNanos >= REPORT_DELAY_NANOS && !isExcluded) {
+    // The clients of a saturated link would send all their commits again, and saturate the next.
+    long linkDelayNanos = Math.min(batcher.backlog.computeLinkDelayNanos(), Timing.MAX_LAG_NANOS);
+    if (lagNanos >= REPORT_DELAY_NANOS + linkDelayNanos && !isExcluded) {
       isExcluded = true;
       exclusionCount.increment();
     }

@@ -293,7 +293,7 @@ final class OverdueGuard {
     return clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
   }
 
-  private static boolean isExpiry(TransactionRecord record) {
+  static boolean isExpiry(TransactionRecord record) {
     return !record.mutations().isEmpty()
         && record.mutations().getFirst().kind() == Mutation.Kind.EXPIRE;
   }

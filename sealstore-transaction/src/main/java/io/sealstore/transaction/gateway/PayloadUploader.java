@@ -110,6 +110,16 @@ final class PayloadUploader {
     appender.recordAppliedOffset(offset);
   }
 
+  /** See {@link LogAppender#computeLinkDelayNanos}. */
+  long computeLinkDelayNanos() {
+    return appender.computeLinkDelayNanos();
+  }
+
+  /** See {@link LogAppender#estimateDrainNanos}. */
+  long estimateDrainNanos(long sizeBytes) {
+    return appender.estimateDrainNanos(sizeBytes);
+  }
+
   /** Returns whether the values of {@code mutations} exceed the smallest window of parts. */
   boolean shouldSplit(List<Mutation> mutations) {
     return sumValueBytes(mutations) > (long) MIN_WINDOW_PART_COUNT * partBytes;
