@@ -218,6 +218,28 @@ class ReaderCatchUpScenarioTest {
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
 
+  /** A tracked first read takes no barrier. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-optimistic-commit-on-untracked-overdue-hold.md",
+      withExceptions = AssertionFailedError.class)
+  void commitsNothingOnUntrackedReadOfOverdueHoldAfterTrackedRead() {
+    commitOverdueHold();
+    var isHeld =
+        client.runTransaction(transaction -> {
+          transaction.put(TICKET.withSortKey(new byte[1]), new byte[1]);
+          return transaction
+              .get(TICKET)
+              .thenCompose(_ -> transaction.getSnapshotView().get(HOLD))
+              .thenApply(Optional::isPresent);
+        });
+    cluster.runFor(Duration.ofMillis(500));
+
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(isHeld).value()).isFalse();
+  }
+
   /** Each read meets holds that are overdue by then, but only the first were so at the start. */
   @Test
   void finishesTransactionOfTwoReadsWhileHoldsKeepBecomingOverdue() {

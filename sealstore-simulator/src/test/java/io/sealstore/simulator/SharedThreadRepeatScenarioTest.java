@@ -60,6 +60,41 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-java-reused-key-is-false-duplicate.md",
+      withExceptions = AssertionFailedError.class)
+  void reusesKeyOneLifetimeAfterOwnReportDespiteRepeatsOfOtherClient() {
+    awaitUnknownId(sellSeat(first));
+    cluster.runFor(Duration.ofSeconds(3));
+    awaitUnknownId(sellSeat(second));
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(sellSeat(second)).kind()).isEqualTo(Kind.DUPLICATE);
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-denied-after-key-reuse.md",
+      withExceptions = AssertionFailedError.class)
+  void reportsAppliedCommitAlthoughOtherRequestHasReusedItsExpiredKey() {
+    awaitUnknownId(sellSeat(first));
+    cluster.runFor(Duration.ofSeconds(3));
+    awaitUnknownId(sellSeat(first));
+    replies.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(7));
+    var otherRequest =
+        second.commitConditionally(
+            OPTIONS, List.of(), writes -> writes.put(Key.of("seat", "18"), new byte[1]));
+    assertThat(cluster.waitForResult(otherRequest).kind()).isEqualTo(Kind.COMMITTED);
+
+    var isDuplicate = sellSeat(first).handle((result, _) -> result != null && result.isDuplicate());
+
+    assertThat(cluster.waitForResult(isDuplicate)).isTrue();
+  }
+
+  @Test
   void namesOwnCommitBesideThatOfOtherClient() {
     assertRepeatsNameCommitOf(second);
   }
