@@ -60,9 +60,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-java-reused-key-is-false-duplicate.md",
-      withExceptions = AssertionFailedError.class)
   void reusesKeyOneLifetimeAfterOwnReportDespiteRepeatsOfOtherClient() {
     awaitUnknownId(sellSeat(first));
     cluster.runFor(Duration.ofSeconds(3));

@@ -45,10 +45,6 @@ final class Repeat<T extends @Nullable Object> {
     this.startNanos = session.environment.getNanoTime();
     this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key, session.sessionId));
     commits.sort(Comparator.comparing(commit -> commit.senderSessionId != session.sessionId));
-    // A concurrent call must not discard what this one is resolving.
-    commits.stream()
-        .filter(commit -> commit.isRepeatedBy(startNanos))
-        .forEach(commit -> commit.recordReport(startNanos + options.timeout().toNanos()));
   }
 
   /**
@@ -111,12 +107,20 @@ final class Repeat<T extends @Nullable Object> {
   }
 
   private CompletableFuture<?> lookUpOutcome(UnknownCommit commit) {
+    boolean isRepeat = commit.isRepeatedBy(session.sessionId, startNanos);
+    if (isRepeat) {
+      // A concurrent call must not discard what this one is resolving.
+      commit.recordReport(session.sessionId, startNanos + options.timeout().toNanos());
+    }
     return new OutcomeLookup(session, options, commit.transactionId)
         .startLookup()
         .handle((position, failure) -> {
-          if (!commit.isRepeatedBy(startNanos) || (failure == null && position.isEmpty())) {
+          if (failure == null && position.isEmpty()) {
             commits.remove(commit);
             session.unresolvedCommits.removeCommit(commit);
+          } else if (!isRepeat) {
+            commits.remove(commit);
+            recordAnswer(commit);
           } else if (failure instanceof OutcomeUnknownException unknown && !unknown.isForgotten()) {
             throw unknown;
           } else if (failure == null) {
@@ -183,10 +187,12 @@ final class Repeat<T extends @Nullable Object> {
   }
 
   private void recordAnswer() {
-    for (UnknownCommit commit : commits) {
-      if (commit.recordAnswer(session.sessionId)) {
-        session.unresolvedCommits.removeCommit(commit);
-      }
+    commits.forEach(this::recordAnswer);
+  }
+
+  private void recordAnswer(UnknownCommit commit) {
+    if (commit.recordAnswer(session.sessionId)) {
+      session.unresolvedCommits.removeCommit(commit);
     }
   }
 
@@ -211,8 +217,7 @@ final class Repeat<T extends @Nullable Object> {
 
   private void reportUnknownOutcome(@Nullable Throwable failure) {
     for (UnknownCommit commit : commits) {
-      commit.recordReport(session.environment.getNanoTime());
-      commit.addWaitingSession(session.sessionId);
+      commit.recordReport(session.sessionId, session.environment.getNanoTime());
       // A concurrent repeat that got an answer has removed it.
       session.unresolvedCommits.removeCommit(commit);
       session.unresolvedCommits.addCommit(commit);

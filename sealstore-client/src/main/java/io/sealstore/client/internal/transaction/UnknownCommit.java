@@ -1,8 +1,8 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.client.IdempotencyKey;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A commit with an idempotency key whose call has ended with an unknown outcome. */
@@ -15,13 +15,13 @@ final class UnknownCommit {
   final long senderSessionId;
   private final long startNanos;
 
-  /** The sessions that were told that the outcome is unknown, and have had no answer since. */
-  private final List<Long> waitingSessionIds = new ArrayList<>(1);
+  /**
+   * The sessions that wait for an answer. Each has the time at which it was last told that the
+   * outcome is unknown, or the deadline of its running repeat.
+   */
+  private final Map<Long, Long> reportNanosBySessionId = new TreeMap<>();
 
   private boolean isAnswered;
-
-  /** When a caller was last told that the outcome is unknown, or a running repeat's deadline. */
-  private long reportNanos;
 
   /** The call began at {@code startNanos}, so the key expires no earlier than a lifetime later. */
   UnknownCommit(
@@ -35,31 +35,24 @@ final class UnknownCommit {
     this.key = key;
     this.storedResult = storedResult;
     this.startNanos = startNanos;
-    this.reportNanos = reportNanos;
     this.senderSessionId = senderSessionId;
-    waitingSessionIds.add(senderSessionId);
+    recordReport(senderSessionId, reportNanos);
   }
 
   /** Until one session has an answer, the repeats of all sessions resolve this commit. */
   boolean isOpenFor(long sessionId) {
-    return !isAnswered || waitingSessionIds.contains(sessionId);
-  }
-
-  void addWaitingSession(long sessionId) {
-    if (!waitingSessionIds.contains(sessionId)) {
-      waitingSessionIds.add(sessionId);
-    }
+    return !isAnswered || reportNanosBySessionId.containsKey(sessionId);
   }
 
   /** Returns whether no other session waits for an answer. */
   boolean recordAnswer(long sessionId) {
     isAnswered = true;
-    waitingSessionIds.remove(Long.valueOf(sessionId));
-    return waitingSessionIds.isEmpty();
+    reportNanosBySessionId.remove(sessionId);
+    return reportNanosBySessionId.isEmpty();
   }
 
-  void recordReport(long nowNanos) {
-    reportNanos = nowNanos;
+  void recordReport(long sessionId, long reportNanos) {
+    reportNanosBySessionId.put(sessionId, reportNanos);
   }
 
   boolean isOfOtherRequest(IdempotencyKey repeatKey) {
@@ -68,9 +61,14 @@ final class UnknownCommit {
         && !key.fingerprint().equals(repeatKey.fingerprint());
   }
 
-  /** A call that follows the last report by more than a lifetime is a new request. */
-  boolean isRepeatedBy(long callStartNanos) {
-    return callStartNanos - reportNanos < key.lifetime().toNanos();
+  /**
+   * A call that follows the last report by more than a lifetime is a new request. Once one session
+   * has an answer, only the reports to the caller's own session count.
+   */
+  boolean isRepeatedBy(long sessionId, long callStartNanos) {
+    return reportNanosBySessionId.entrySet().stream()
+        .filter(report -> !isAnswered || report.getKey() == sessionId)
+        .anyMatch(report -> callStartNanos - report.getValue() < key.lifetime().toNanos());
   }
 
   boolean mayHaveExpired(long nowNanos) {
