@@ -72,9 +72,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-repeat-denied-after-key-reuse.md",
-      withExceptions = AssertionFailedError.class)
   void reportsAppliedCommitAlthoughOtherRequestHasReusedItsExpiredKey() {
     awaitUnknownId(sellSeat(first));
     cluster.runFor(Duration.ofSeconds(3));

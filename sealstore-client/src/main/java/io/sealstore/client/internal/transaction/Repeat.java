@@ -146,7 +146,7 @@ final class Repeat<T extends @Nullable Object> {
         key,
         List.of(),
         duplicate,
-        this::handleAbsentKey);
+        () -> handleAbsentKey(start));
     var unused =
         duplicate.handle((value, failure) -> {
           if (failure == null) {
@@ -154,7 +154,7 @@ final class Repeat<T extends @Nullable Object> {
             result.complete(value);
           } else if (failure instanceof NotAppliedException refusal
               && refusal.getReason() == NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED) {
-            result.completeExceptionally(failure);
+            handleAbsentKey(() -> result.completeExceptionally(failure));
           } else {
             // The key may have been deleted on purpose, which would make this call a new request.
             reportUnknownKey(String.valueOf(failure.getMessage()));
@@ -163,13 +163,14 @@ final class Repeat<T extends @Nullable Object> {
         });
   }
 
-  private void handleAbsentKey() {
+  /** The key has no record of this request, but may have that of another. */
+  private void handleAbsentKey(Runnable onNewRequest) {
     long nowNanos = session.environment.getNanoTime();
     if (mayAwaitRestore()) {
       reportUnknownKey("the cluster was created anew, and a restore may still bring its key");
     } else if (commits.stream().noneMatch(commit -> commit.mayHaveExpired(nowNanos))) {
       recordAnswer();
-      start.run();
+      onNewRequest.run();
     } else if (knownDuplicate != null) {
       recordAnswer();
       result.complete(knownDuplicate);
