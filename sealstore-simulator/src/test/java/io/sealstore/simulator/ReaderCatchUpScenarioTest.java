@@ -220,9 +220,6 @@ class ReaderCatchUpScenarioTest {
 
   /** A tracked first read takes no barrier. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-optimistic-commit-on-untracked-overdue-hold.md",
-      withExceptions = AssertionFailedError.class)
   void commitsNothingOnUntrackedReadOfOverdueHoldAfterTrackedRead() {
     commitOverdueHold();
     var isHeld =

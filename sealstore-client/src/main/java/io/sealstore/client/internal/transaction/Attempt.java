@@ -48,6 +48,7 @@ final class Attempt implements Validation.Source {
 
   private boolean hasUntrackedReads;
   private boolean hasOverdueRecord;
+  private boolean hasOverdueRecordBeforeBarrier;
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
 
@@ -85,10 +86,13 @@ final class Attempt implements Validation.Source {
 
   /**
    * Returns whether a read has returned a new one of the {@link OverdueRecords}, unless its delete
-   * makes this attempt's commit conflict anyway.
+   * makes this attempt's commit conflict anyway. Before the first barrier any overdue record may be
+   * one, but a result without writes is validated.
    */
   boolean needsRetryAfterExpiry(boolean isCommit) {
-    return hasOverdueRecord && (!isCommit || hasUntrackedReads);
+    return isCommit
+        ? hasUntrackedReads && (hasOverdueRecord || hasOverdueRecordBeforeBarrier)
+        : hasOverdueRecord;
   }
 
   /**
@@ -99,6 +103,7 @@ final class Attempt implements Validation.Source {
     if (overdueMillis == 0) {
       return false;
     }
+    hasOverdueRecordBeforeBarrier |= !transaction.getSnapshotPolicy().isFreshEnough();
     OverdueRecords records = transaction.getSnapshotPolicy().getOverdueRecords();
     long nowNanos = transaction.getSession().dispatcher.getRecentNanos();
     if (records == null
