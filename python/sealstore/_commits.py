@@ -11,6 +11,9 @@ from ._gateways import TRANSIENT_REASONS, Deadline, Gateways, is_single_copy_ref
 from ._log import KnownLog
 from ._values import IdempotencyKey, Json
 
+# A gateway resolves joined ids as one, which has committed if one of its parts has.
+ID_SEPARATOR = "-"
+
 
 @dataclass
 class UnknownCommit:
@@ -107,22 +110,28 @@ class Committer:
         deadline: Deadline,
         find_duplicate: Callable[[], Json | None],
     ) -> Json | None:
-        committed_reply, open_ids = None, []
+        committed_reply, open_ids = None, list(commits)
         for transaction_id, commit in commits.items():
             try:
                 position = self.resolve_outcome(transaction_id, deadline)
                 if position is None:
+                    open_ids.remove(transaction_id)
                     continue
                 committed_reply = {"position": position, "duplicate": True, **commit.stored_result_field}
             except OutcomeUnknownError as error:
                 if not error.is_forgotten:
-                    raise
-            open_ids.append(transaction_id)
+                    raise OutcomeUnknownError(str(error), ID_SEPARATOR.join(open_ids)) from error
         if not open_ids:
             return None
         try:
             log_id, is_restored = self._known_log.fetch_state(deadline)
-            reply = find_duplicate()
+            try:
+                reply = find_duplicate()
+            except NotAppliedError as error:
+                if error.reason != "idempotency_key_reused":
+                    raise
+                # The record of another request shows no more than an absent key does.
+                reply = None
             if reply is None:
                 self._known_log.check_id(log_id, self._known_log.fetch_id(deadline))
                 if not is_restored and any(commits[open_id].log_id != log_id for open_id in open_ids):
@@ -137,13 +146,11 @@ class Committer:
                 return committed_reply
             detail = "its idempotency key may have expired"
         except NotAppliedError as error:
-            if error.reason == "idempotency_key_reused":
-                raise
             # The key may have been deleted on purpose, which would make this call a new request.
             detail = f"its idempotency key cannot be read: {error}"
         state = "is forgotten" if committed_reply is None else "has applied"
         message = f"an earlier commit with this idempotency_key {state}, and {detail}"
-        raise OutcomeUnknownError(message, open_ids[0], is_forgotten=committed_reply is None)
+        raise OutcomeUnknownError(message, ID_SEPARATOR.join(open_ids), is_forgotten=committed_reply is None)
 
     def _send_commit(self, request: Json, deadline: Deadline) -> Json:
         """Raises NotAppliedError only if no copy of the request can take effect."""

@@ -475,6 +475,45 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((result.is_duplicate, result.stored_result), (True, b"receipt"))
         self.assertEqual(self.client.get_counter(self.counter), 80)
 
+    def test_reports_applied_commit_although_other_request_has_reused_its_expired_key(self):
+        def reuse_key_after_lifetime(_):
+            self.client.delete_idempotency_key(key.name)
+            other_key = IdempotencyKey(key.name, fingerprint="other")
+            self.client.run_transaction(lambda tx: tx.delete(self.create_key("other")), idempotency_key=other_key)
+            clock.side_effect = lambda: read_clock() + 7200
+            return create_refusal(403, "permission_denied")
+
+        key, read_clock = IdempotencyKey(self.partition, fingerprint="sale", lifetime=timedelta(hours=1)), time.monotonic
+        client = self.connect_with_faults([drop_reply, reuse_key_after_lifetime])
+        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
+            with self.assertRaises(OutcomeUnknownError):
+                client.run_transaction(self.sell_seat, idempotency_key=key, timeout_seconds=86400)
+            self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
+
+    def test_refuses_repeat_if_other_request_has_reused_its_deleted_key(self):
+        key, other_key = (IdempotencyKey(self.partition, fingerprint=value) for value in ("sale", "other"))
+        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
+        self.client.delete_idempotency_key(key.name)
+        self.client.run_transaction(lambda tx: tx.delete(self.create_key("other")), idempotency_key=other_key)
+        with self.assertRaisesRegex(NotAppliedError, "idempotency_key_reused"):
+            client.run_transaction(self.sell_seat, idempotency_key=key)
+
+    def test_resolves_all_overlapping_calls_by_id_of_repeat(self):
+        def sell_seat_after_overlapping_call(tx):
+            self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)
+            return self.sell_seat(tx)
+
+        def refuse_lookup(_):
+            return create_refusal(403, "permission_denied")
+
+        key = IdempotencyKey(self.partition)
+        client = self.connect_with_faults([lambda _: None, refuse_lookup, drop_reply, refuse_lookup, refuse_lookup])
+        self.assertRaises(OutcomeUnknownError, client.run_transaction, sell_seat_after_overlapping_call, idempotency_key=key)
+        with self.assertRaises(OutcomeUnknownError) as failure:
+            client.run_transaction(self.sell_seat, idempotency_key=key)
+        position = self.client.resolve_outcome(failure.exception.transaction_id)
+        self.assertEqual(position, self.client.get_records([self.seat])[0].version)
+
     def test_remembers_unknown_commit_during_repeat_beside_other_call(self):
         def run_other_call_after_lifetime(_):
             self.client.delete_idempotency_key(key.name)

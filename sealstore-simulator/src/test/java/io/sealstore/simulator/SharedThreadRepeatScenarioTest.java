@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two clients of one thread use the same idempotency key while replies are lost. */
 class SharedThreadRepeatScenarioTest {
@@ -26,6 +26,8 @@ class SharedThreadRepeatScenarioTest {
       TransactionOptions.DEFAULT
           .withIdempotencyKey(IdempotencyKey.of("payment").withLifetime(Duration.ofSeconds(8)))
           .withTimeout(Duration.ofMillis(100));
+  private static final Precondition ABSENT_HOLD_EXISTS =
+      Precondition.ofPresence(Key.of("hold", "absent"));
 
   @AutoClose
   private final SimulatedCluster cluster =
@@ -90,25 +92,34 @@ class SharedThreadRepeatScenarioTest {
 
   @Test
   void namesOwnCommitBesideThatOfOtherClient() {
-    assertRepeatsNameCommitOf(second);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-java-repeat-names-other-commit.md",
-      withExceptions = AssertionFailedError.class)
-  void namesOwnCommitBesideOverlappingCallOfSameClient() {
-    assertRepeatsNameCommitOf(first);
-  }
-
-  private void assertRepeatsNameCommitOf(AsyncSealstoreClient seller) {
-    var refusedCall = sellSeat(first, Precondition.ofPresence(Key.of("hold", "absent")));
+    var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
     cluster.runFor(OPTIONS.timeout().dividedBy(2));
-    String saleId = awaitUnknownId(sellSeat(seller));
+    String saleId = awaitUnknownId(sellSeat(second));
     awaitUnknownId(refusedCall);
 
-    assertThat(awaitUnknownId(sellSeat(seller))).isEqualTo(saleId);
-    assertThat(awaitUnknownId(sellSeat(seller))).isEqualTo(saleId);
+    assertThat(awaitUnknownId(sellSeat(second))).isEqualTo(saleId);
+    assertThat(awaitUnknownId(sellSeat(second))).isEqualTo(saleId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "false, false"})
+  void resolvesAllOverlappingCallsOfClientByIdOfRepeat(boolean isFirstSale, boolean isSecondSale) {
+    var firstCall = isFirstSale ? sellSeat(first) : sellSeat(first, ABSENT_HOLD_EXISTS);
+    cluster.runFor(OPTIONS.timeout().dividedBy(2));
+    awaitUnknownId(isSecondSale ? sellSeat(first) : sellSeat(first, ABSENT_HOLD_EXISTS));
+    awaitUnknownId(firstCall);
+
+    String repeatId = awaitUnknownId(sellSeat(first));
+
+    assertThat(awaitUnknownId(sellSeat(first))).isEqualTo(repeatId);
+    assertThat(awaitUnknownId(second.resolveOutcome(OPTIONS, repeatId))).isEqualTo(repeatId);
+    var commitWithId =
+        second.commitConditionally(
+            OPTIONS, repeatId, List.of(), writes -> writes.delete(Key.of("seat", "17")));
+    assertThat(awaitUnknownId(commitWithId)).isEqualTo(repeatId);
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, repeatId)).isPresent())
+        .isEqualTo(isFirstSale || isSecondSale);
   }
 
   private String awaitUnknownId(CompletableFuture<?> call) {

@@ -1,5 +1,6 @@
 package io.sealstore.simulator.workload;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
@@ -284,9 +285,12 @@ public final class Workload {
         endOperation(operation, "not_applied_" + notApplied.getReason());
       }
       case OutcomeUnknownException unknown
-          when unknownOperationsById.containsKey(unknown.getTransactionId()) -> {
-        history.reportUndecidedRepeat(
-            operation, unknownOperationsById.get(unknown.getTransactionId()));
+          when unknownOperationsById
+              .keySet()
+              .containsAll(PrintableIds.splitId(unknown.getTransactionId())) -> {
+        for (String id : PrintableIds.splitId(unknown.getTransactionId())) {
+          history.reportUndecidedRepeat(operation, requireNonNull(unknownOperationsById.get(id)));
+        }
         endOperation(operation, "earlier_outcome_unknown");
       }
       case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());

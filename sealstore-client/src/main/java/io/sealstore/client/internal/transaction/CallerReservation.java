@@ -78,8 +78,7 @@ final class CallerReservation implements AsyncReservation {
       @Nullable String transactionId,
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
-    PrintableIds.ParsedId id = transactionId == null ? null : PrintableIds.parseId(transactionId);
-    return new ConditionalCommit(session, options, id, preconditions, writer)
+    return new ConditionalCommit(session, options, transactionId, preconditions, writer)
         .startCommitInTurn(reservationId);
   }
 

@@ -43,6 +43,9 @@ final class ConditionalCommit implements Commit.Listener {
   /** Has the id and origin position that the caller has fixed, or is null. */
   private final PrintableIds.@Nullable ParsedId fixedId;
 
+  /** The caller's id, if it is from an exception and not for a new commit. */
+  private final @Nullable String earlierCommitId;
+
   /** That the idempotency key is unused, if there is one, and then the preconditions. */
   private List<Condition> conditions;
 
@@ -61,9 +64,13 @@ final class ConditionalCommit implements Commit.Listener {
   ConditionalCommit(
       Session session,
       TransactionOptions options,
-      PrintableIds.@Nullable ParsedId fixedId,
+      @Nullable String transactionId,
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
+    List<PrintableIds.ParsedId> ids =
+        transactionId == null
+            ? List.of()
+            : PrintableIds.splitId(transactionId).stream().map(PrintableIds::parseId).toList();
     this.session = session;
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
@@ -85,18 +92,20 @@ final class ConditionalCommit implements Commit.Listener {
     IdempotencyRecords.putRecord(writes, idempotencyKey);
     Condition.checkLimits(conditions, writes.getSizeBytes());
     writes.seal();
+    boolean isSingleUse = ids.size() == 1 && ids.get(0).cancellation().id().isSingleUse();
     this.fixedId =
-        fixedId == null || !fixedId.cancellation().id().isSingleUse()
-            ? fixedId
-            : fixedId.withFingerprint(Fingerprints.hashCommit(conditions, writes));
+        isSingleUse
+            ? ids.get(0).withFingerprint(Fingerprints.hashCommit(conditions, writes))
+            : null;
+    this.earlierCommitId = isSingleUse ? null : transactionId;
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
-    if (fixedId != null && !fixedId.cancellation().id().isSingleUse()) {
+    if (earlierCommitId != null) {
       // Without a fingerprint, its verdict could be that of another request.
       return CompletableFuture.failedFuture(
           new OutcomeUnknownException(
-              PrintableIds.formatId(fixedId.cancellation(), fixedId.logId()),
+              earlierCommitId,
               "the id is that of an earlier commit, which is not sent again; resolve its outcome"));
     }
     Repeat.startCall(session, options, idempotencyKey, this::checkCallerPositions, result);

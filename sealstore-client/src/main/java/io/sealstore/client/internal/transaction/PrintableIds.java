@@ -5,6 +5,7 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
@@ -18,6 +19,7 @@ public final class PrintableIds {
   static final String OTHER_LOG_DETAIL =
       "the transaction id is of another cluster, or from before a restore";
 
+  private static final String SEPARATOR = "-";
   private static final byte VERSION = 2;
   private static final int VERSION_1_BYTES = 1 + 3 * Long.BYTES + 2 * Integer.BYTES;
   private static final int SIZE_BYTES = VERSION_1_BYTES + Long.BYTES;
@@ -44,6 +46,18 @@ public final class PrintableIds {
     ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES).put(VERSION).putLong(id.clientId());
     buffer.putInt(id.slot()).putLong(id.sequence()).putLong(record.originPosition()).putLong(logId);
     return HexFormat.of().formatHex(buffer.putInt(computeChecksum(buffer)).array());
+  }
+
+  /**
+   * Returns an id that stands for all of {@code transactionIds}. Python's client has the same form.
+   */
+  static String joinIds(List<String> transactionIds) {
+    return String.join(SEPARATOR, transactionIds);
+  }
+
+  /** Returns the ids of the records for which {@code transactionId} stands. */
+  public static List<String> splitId(String transactionId) {
+    return List.of(transactionId.split(SEPARATOR, -1));
   }
 
   /** Returns the cancellation of the record with {@code transactionId}. */

@@ -7,7 +7,6 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ final class Repeat<T extends @Nullable Object> {
   private final CompletableFuture<TransactionResult<T>> result;
   private final long startNanos;
 
-  /** The earlier commits of this request that may have applied. An error names the first. */
+  /** The earlier commits of this request that may have applied. */
   private final List<UnknownCommit> commits;
 
   /** Null unless a lookup has found one of them. */
@@ -44,7 +43,6 @@ final class Repeat<T extends @Nullable Object> {
     this.result = result;
     this.startNanos = session.environment.getNanoTime();
     this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key, session.sessionId));
-    commits.sort(Comparator.comparing(commit -> commit.senderSessionId != session.sessionId));
   }
 
   /**
@@ -197,12 +195,21 @@ final class Repeat<T extends @Nullable Object> {
     }
   }
 
+  /** A repeat does not show which of its client's overlapping calls it repeats. */
+  private String joinOpenIds() {
+    List<UnknownCommit> ownCommits =
+        commits.stream().filter(commit -> commit.senderSessionId == session.sessionId).toList();
+    List<UnknownCommit> namedCommits = ownCommits.isEmpty() ? commits : ownCommits;
+    return PrintableIds.joinIds(
+        namedCommits.stream().map(commit -> commit.transactionId).distinct().toList());
+  }
+
   private void reportFailedLookup(@Nullable Throwable failure) {
-    String firstId = commits.get(0).transactionId;
+    String transactionId = joinOpenIds();
     reportUnknownOutcome(
         failure instanceof OutcomeUnknownException other
-                && !other.getTransactionId().equals(firstId)
-            ? new OutcomeUnknownException(firstId, String.valueOf(other.getMessage()))
+                && !other.getTransactionId().equals(transactionId)
+            ? new OutcomeUnknownException(transactionId, String.valueOf(other.getMessage()))
             : failure);
   }
 
@@ -212,8 +219,7 @@ final class Repeat<T extends @Nullable Object> {
         isForgotten
             ? "the cluster has forgotten it, and "
             : "it is unknown whether this call repeats it, because its key cannot be read: ";
-    reportUnknownOutcome(
-        new OutcomeUnknownException(commits.get(0).transactionId, prefix + detail, isForgotten));
+    reportUnknownOutcome(new OutcomeUnknownException(joinOpenIds(), prefix + detail, isForgotten));
   }
 
   private void reportUnknownOutcome(@Nullable Throwable failure) {

@@ -75,9 +75,7 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
       String transactionId,
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
-    return new ConditionalCommit(
-            this, options, PrintableIds.parseId(transactionId), preconditions, writer)
-        .startCommit();
+    return new ConditionalCommit(this, options, transactionId, preconditions, writer).startCommit();
   }
 
   @Override
@@ -93,7 +91,7 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   @Override
   public CompletableFuture<Optional<Position>> resolveOutcome(
       TransactionOptions options, String transactionId) {
-    return new OutcomeLookup(this, options, transactionId).startLookup();
+    return JoinedIdLookup.startLookup(this, options, transactionId);
   }
 
   @Override
