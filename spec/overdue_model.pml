@@ -24,7 +24,12 @@ byte appliedPosition;
 
 /* ExpirySweeper.overdueMillis is not 0. */
 bool hasOverdueRecord;
-#define WITHHOLDS(holds) (hasOverdueRecord && (readerHolds & overdueHolds & (holds)) != 0)
+#ifdef WITH_CALL_AGE /* the bound of a read-only call whose request has been held for long */
+#define awaitedHolds startOverdueHolds
+#else
+#define awaitedHolds overdueHolds
+#endif
+#define WITHHOLDS(holds) (hasOverdueRecord && (readerHolds & awaitedHolds & (holds)) != 0)
 
 byte reportPosition; /* of the reader's last report to the gateway */
 
@@ -129,6 +134,30 @@ inline read_later() {
   REACH(WITNESS_REPEATED_ATTEMPT, hasRepeated && reply != 0)
 }
 
+/* ExpiryValidation. A failed validation fails the read. */
+inline read_later_in_last_attempt() {
+  d_step { pass_barrier(); repeatableHolds = overdueHolds }
+  read_at_snapshot(writtenHolds);
+#ifndef MUTANT_RULE_13_LAST_ATTEMPT_NOT_VALIDATED
+  pass_barrier();
+  (reply & repeatableHolds & ~holdsAt[snapshot]) == 0;
+#endif
+  return_holds(reply);
+  REACH(WITNESS_LAST_ATTEMPT, startOverdueHolds != 0 && reply != 0)
+}
+
+/* ConflictReader. Without its values, the retry sends an ordinary read. */
+inline read_with_conflict() {
+  select (snapshot : 0 .. releasedPosition);
+  read_at_snapshot(writtenHolds);
+  if
+#ifndef MUTANT_RULE_13_CONFLICT_REPLY_NOT_CHECKED
+  :: reply & overdueHolds -> read_two_shards()
+#endif
+  :: else -> return_holds(reply)
+  fi
+}
+
 /* OverdueGuard.awaitDeletes. No reader withholds a page of a table scan. */
 inline scan_table() {
 #ifndef MUTANT_RULE_13_REPORT_BEFORE_BARRIER
@@ -174,6 +203,8 @@ active proctype call() {
   :: read_one_shard(TRACKED_IN_RANGE(readerHolds)); report_comparison(reply, 0)
   :: read_two_shards()
   :: read_later()
+  :: read_later_in_last_attempt()
+  :: read_with_conflict()
   :: scan_table()
   :: compare_two_shards()
   fi
