@@ -38,4 +38,6 @@ On `2006feb2`, no set of these failed:
 | Between four shared nodes | all 4,095 | 1.6 s |
 | Random | all 5,000 | 1.6 s |
 
+On `1e2fa95c`, the complete check had no failure. The longest gaps were 1.4 s among the 171,051 sets of up to three links, and 1.5 s among the shared and the random ones.
+
 **Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `498`, `3470` and `3905`. Each runs its set with 40 seeds.

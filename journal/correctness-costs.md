@@ -7,6 +7,8 @@
 - The median latency at 100,000 visits/s grew from 2.4 to 3.4 ms. The second fsync of each group is the likely cause; no fix was measured alone.
 - The closed loop's median fell from 250,000 to 205,000 commits/s, and the ranges do not overlap. Gateways, readers and storage nodes each use 2 to 3 us more per commit.
   After the first fixes (`5288b522`), noisier runs had shown 231,000 against 210,000, and 3.1 ms.
+- After the append window came to limit every burst (`2e434509`), three more pairs ran on a noisier host. In the closed loop, 0.2.0 reached 191, 173 and 213 thousand commits/s, and 0.3.0 reached 177, 126 and 211.
+  The medians at 100,000 visits/s were 3.2, 3.3 and 2.9 ms, against 3.7, 4.2 and 3.3 ms. Nothing was refused, and every audit passed. The spread hides any cost of that change.
 - At the same rate of visits, 0.3.0 counts 6 to 7% fewer commits. No work is lost: the slower commits end more visits to hot seats in a decline or a conflict. In one
   pair of runs at 20,000 visits/s, commits fell by 605 a second, 479 of them hot ones, declines and conflicts rose by 505, and both audits passed.
 - The runs on many machines were not repeated, so 250,000 commits/s with 40M records is not shown for 0.3.0.
