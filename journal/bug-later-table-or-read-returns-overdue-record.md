@@ -11,7 +11,7 @@ an attempt without writes is repeated, with the cause `SNAPSHOT_TOO_OLD` (`Overd
 
 Repeating for any overdue record would starve while deletes stay late. Delaying every snapshot until no table is overdue would let one backlog stop all reads.
 
-**The last attempt.** `beginTransaction` still returned the hold. A read of a last attempt now validates such records, and fails with `SNAPSHOT_TOO_OLD` if one has been deleted (`ExpiryValidation`). Its commit would have conflicted.
+**The last attempt.** `beginTransaction` still returned the hold. A read of a last attempt now validates such records, and fails with `SNAPSHOT_TOO_OLD` if one has been deleted (`ExpiryValidation`). If the read is tracked, a commit would have conflicted. [One stopped reader](bug-single-attempts-fail-while-one-reader-is-down.md) is enough to cause such failures.
 Two other designs were rejected by reasoning. Failing without the validation would stop these reads for as long as full disks refuse deletes. Moving the attempt to a later snapshot needs no failure,
 but cannot cover untracked reads, and would have to restart every concurrent read and partial scan in the code on which serializability depends.
 
