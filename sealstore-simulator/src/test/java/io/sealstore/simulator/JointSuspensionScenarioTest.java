@@ -85,6 +85,61 @@ class JointSuspensionScenarioTest {
     checkTimeToLive(/* silence= */ Duration.ZERO);
   }
 
+  @Test
+  @ExpectedToFail("journal/bug-repeated-short-suspensions-accumulate.md")
+  void keepsTimeToLiveAfterRepeatedShortSuspensions() {
+    Duration suspension = Duration.ofMillis(800);
+    for (int count = 1; count <= 8; count++) {
+      suspendHosts(suspension);
+      Duration error = suspension.multipliedBy(-count);
+      suspendedHosts.forEach(host -> host.setWallClockError(error));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-restarted-layout-server-hides-suspension.md")
+  void keepsTimeToLiveIfLayoutServerWasDownDuringSuspension() {
+    cluster.getNode("node-0").kill();
+    suspendHosts(SUSPENSION);
+    cluster.getNode("node-0").start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-restarted-layout-server-hides-suspension.md")
+  void keepsTimeToLiveIfLayoutServerWasPausedDuringSuspension() {
+    var process = requireNonNull(cluster.getNetwork().getHost("node-0").findProcess());
+    process.pause();
+    cluster.runFor(Duration.ofSeconds(2));
+    suspendHosts(SUSPENSION);
+    process.resume();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
+  void expiresHoldOnTimeAfterRestartOfLayoutServerWithKnownClockError() {
+    cluster.getNode("node-2").start();
+    cluster.getNetwork().getHost("node-0").setWallClockError(Duration.ofHours(1));
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNode("node-2").kill();
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNode("node-0").kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNode("node-0").start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(hasHold()).isFalse();
+  }
+
   private void suspendHosts(Duration duration) {
     suspendedHosts.forEach(host -> requireNonNull(host.findProcess()).suspend());
     cluster.runFor(duration);
