@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the third reader runs, so a read waits for a hold 1 s before the sweep reaches it. */
 class AwaitedExpiryScenarioTest {
@@ -43,7 +42,6 @@ class AwaitedExpiryScenarioTest {
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
 
   @Test
-  @ExpectedToFail("journal/bug-range-condition-pauses-sweep.md")
   void continuesSweepThatReachesHoldWithOpenDelete() {
     cluster.getNode("reader-0").kill();
     cluster.getNode("reader-1").kill();

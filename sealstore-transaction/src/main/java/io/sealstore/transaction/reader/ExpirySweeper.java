@@ -233,6 +233,12 @@ final class ExpirySweeper {
         .entrySet()
         .removeIf(record -> reservedSweeps.tryAddRecord(store, record.getKey(), record.getValue()));
     List<Key> keys = new ArrayList<>(records.keySet());
+    // A second delete would conflict with the open one, whose round ends before this one.
+    for (Round round : rounds) {
+      if (!round.queuedKeys.isEmpty()) {
+        keys.removeAll(round.queuedKeys);
+      }
+    }
     // These stay in the expiry queue.
     Set<Key> queuedKeys = new HashSet<>();
     for (Key key : awaitedKeys) {
@@ -249,7 +255,7 @@ final class ExpirySweeper {
     if (!hasBacklog && !isPaused) {
       keys.addAll(version1Scan.findExpiredKeys(store, state.getAppliedSnapshot(), nowMillis));
     }
-    if (!keys.isEmpty()) {
+    if (!keys.isEmpty() || !records.isEmpty()) {
       var round =
           new Round(
               records,
