@@ -19,6 +19,12 @@
 #ifndef SILENCE_LIMIT /* every round from this long after its last reply gets one from the running server */
 #define SILENCE_LIMIT CONFIRMATION_DELAY
 #endif
+#ifndef MAX_SUSPENSION_COUNT
+#define MAX_SUSPENSION_COUNT 1
+#endif
+#ifndef TOLERATED_ERROR
+#define TOLERATED_ERROR 0
+#endif
 #ifdef WITH_SHORT_SUSPENSION
 #define SUSPENSION MAX_DIVERGENCE
 #else
@@ -28,7 +34,7 @@
 hidden byte no_early_expiry;        /* a time to live is added to a time that has not passed */
 hidden byte jump_delays_no_expiry;  /* one clock's jump is not taken for a suspension of the others */
 
-byte trueTime;  /* also the run time of the running server */
+byte trueTime;
 byte localTime; /* the clocks of the suspended hosts */
 byte runningError;
 #define runningClock (trueTime + runningError) /* never behind localTime */
@@ -36,7 +42,12 @@ byte runningError;
 bool hasDecidedBounds = true; /* their continuation is localTime */
 byte decidedStartTime;
 byte majorityStartTime;
-byte lastReplyTime, lastReplyRunTime;
+byte lastReplyTime, lastReplyRunTime = MAX_TIME;
+byte baselineTime, baselineRunTime = MAX_TIME;
+
+byte restartTime;          /* 0 until the running server has restarted */
+bool hasJumpedAtRestart;   /* which no process can distinguish from a suspension of the others */
+#define serverRunTime (restartTime == 0 -> MAX_TIME + trueTime : trueTime - restartTime)
 
 inline advance_time() {
   trueTime < MAX_TIME && localTime - lastReplyTime < SILENCE_LIMIT ->
@@ -45,8 +56,13 @@ inline advance_time() {
 }
 
 inline suspend_hosts() {
-  localTime == trueTime && runningError != JUMP && trueTime + SUSPENSION <= MAX_TIME ->
+  trueTime - localTime < MAX_SUSPENSION_COUNT * SUSPENSION && runningError != JUMP && trueTime + SUSPENSION <= MAX_TIME ->
   trueTime = trueTime + SUSPENSION
+}
+
+inline restart_running_server() {
+  restartTime == 0 ->
+  restartTime = trueTime
 }
 
 /* An error of 1 is drift, which only keeps the rounds undecided. */
@@ -59,9 +75,9 @@ inline update_bounds(latestTime, hasRunningReply) {
 #ifdef WITH_WRITES_ONLY_AFTER_REPLY
   CHECK(no_early_expiry, latestTime >= trueTime || !hasRunningReply);
 #else
-  CHECK(no_early_expiry, latestTime >= trueTime);
+  CHECK(no_early_expiry, latestTime + TOLERATED_ERROR >= trueTime);
 #endif
-  CHECK(jump_delays_no_expiry, latestTime <= trueTime + MAX_DIVERGENCE)
+  CHECK(jump_delays_no_expiry, latestTime <= trueTime + MAX_DIVERGENCE || hasJumpedAtRestart)
 }
 
 #define HAS_WAITED_SINCE(time) (localTime - (time) >= CONFIRMATION_DELAY)
@@ -79,21 +95,37 @@ inline finish_round_without_running_server() {
   update_bounds(localTime, false)
 }
 
+#define EXCESS(runTime) (runTime - baselineRunTime - MAX_RATE_PERCENT * (localTime - baselineTime) / 100)
+#ifdef MUTANT_RULE_13_LAST_REPLY_AS_BASELINE
+#define KEEPS_BASELINE(runTime) false
+#else
+#define KEEPS_BASELINE(runTime) (EXCESS(runTime) > 0 && EXCESS(runTime) <= MAX_DIVERGENCE)
+#endif
+
 /* SuspensionDetector.checkReply */
 inline detect_suspension(runTime) {
-#ifndef MUTANT_RULE_13_SUSPENSION_NOT_DETECTED
-  hasDecidedBounds = hasDecidedBounds &&
-    runTime - lastReplyRunTime <= MAX_RATE_PERCENT * (localTime - lastReplyTime) / 100 + MAX_DIVERGENCE;
+  hasJumpedAtRestart = hasJumpedAtRestart || (runTime < lastReplyRunTime && runningError == JUMP);
+#ifndef MUTANT_RULE_13_RESTART_HIDES_SUSPENSION
+  hasDecidedBounds = hasDecidedBounds && !(runTime < lastReplyRunTime && runningClock > localTime + MAX_DIVERGENCE);
 #endif
+#ifndef MUTANT_RULE_13_SUSPENSION_NOT_DETECTED
+  hasDecidedBounds = hasDecidedBounds && EXCESS(runTime) <= MAX_DIVERGENCE;
+#endif
+  if
+  :: KEEPS_BASELINE(runTime)
+  :: else ->
+    baselineTime = localTime;
+    baselineRunTime = runTime
+  fi;
   lastReplyTime = localTime;
   lastReplyRunTime = runTime
 }
 
 inline finish_round() {
 #ifdef MUTANT_RULE_13_CLOCK_AS_RUN_TIME
-  detect_suspension(runningClock);
+  detect_suspension(MAX_TIME + runningClock);
 #else
-  detect_suspension(trueTime);
+  detect_suspension(serverRunTime);
 #endif
   majorityStartTime = localTime;
   if
@@ -115,6 +147,9 @@ active proctype gateway() {
   do
   STEP(advance_time())
   STEP(suspend_hosts())
+#ifdef WITH_RESTART
+  STEP(restart_running_server())
+#endif
   ANY(2, set_running_error)
   STEP(set_running_error(JUMP))
   STEP(finish_round_without_running_server())

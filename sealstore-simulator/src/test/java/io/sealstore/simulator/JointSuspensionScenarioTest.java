@@ -86,7 +86,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-repeated-short-suspensions-accumulate.md")
   void keepsTimeToLiveAfterRepeatedShortSuspensions() {
     Duration suspension = Duration.ofMillis(800);
     for (int count = 1; count <= 8; count++) {
@@ -100,7 +99,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-restarted-layout-server-hides-suspension.md")
   void keepsTimeToLiveIfLayoutServerWasDownDuringSuspension() {
     cluster.getNode("node-0").kill();
     suspendHosts(SUSPENSION);
@@ -111,7 +109,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-restarted-layout-server-hides-suspension.md")
   void keepsTimeToLiveIfLayoutServerWasPausedDuringSuspension() {
     var process = requireNonNull(cluster.getNetwork().getHost("node-0").findProcess());
     process.pause();

@@ -228,7 +228,7 @@ public final class ClusterClock {
       return;
     }
     checkContinuity();
-    if (suspensions.checkReply(reply, checkNanos)) {
+    if (suspensions.checkReply(reply, checkNanos, isMemberAhead(reply))) {
       decidedBounds = null;
       restartRounds();
     }
@@ -255,6 +255,18 @@ public final class ClusterClock {
         && round.hasVoterMajority()) {
       evaluateUndecidedRound(round);
     }
+  }
+
+  /**
+   * Returns whether a member's clock is ahead of the decided bounds by more than its known error.
+   * If the stand-ins are a majority, no later round could overrule one wrong member.
+   */
+  private boolean isMemberAhead(ClockReply reply) {
+    long timeMillis = reply.wallClockMillis() - Math.max(0, errors.getErrorMillis(reply.nodeId()));
+    return decidedBounds != null
+        && timeMillis > decidedBounds.computeLatestMillis(checkNanos) + MAX_DIVERGENCE_MILLIS
+        && sources.memberIds().contains(reply.nodeId())
+        && !sources.hasStandInMajority();
   }
 
   /** Over a longer time, a jump or the drift of the monotonic clock could pass for an error. */

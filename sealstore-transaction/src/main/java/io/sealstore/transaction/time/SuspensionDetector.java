@@ -18,31 +18,66 @@ final class SuspensionDetector {
    */
   private static final double MAX_RATE_RATIO = 1.1;
 
+  /**
+   * @param baseline the reply since which the run time has gained most, so that short suspensions
+   *     add up
+   */
+  private record Replies(ClockReply baseline, ClockReply last) {}
+
   private final long minSuspensionMillis;
-  private final Map<String, ClockReply> lastRepliesByNodeId = new HashMap<>();
+  private final Map<String, Replies> repliesByNodeId = new HashMap<>();
 
   SuspensionDetector(long minSuspensionMillis) {
     this.minSuspensionMillis = minSuspensionMillis;
   }
 
-  /** Returns whether {@code reply} shows a suspension that no earlier call has reported. */
-  boolean checkReply(ClockReply reply, long nowNanos) {
-    ClockReply last = lastRepliesByNodeId.get(reply.nodeId());
-    if (last != null && reply.request().sendNanos() <= last.request().sendNanos()) {
+  /**
+   * Returns whether {@code reply} shows a suspension that no earlier call has reported.
+   *
+   * @param isClockAhead whether the reply's wall clock suggests a suspension. That counts only if
+   *     the node has not been running since its last reply, so that its run time cannot refute it.
+   */
+  boolean checkReply(ClockReply reply, long nowNanos, boolean isClockAhead) {
+    Replies earlier = repliesByNodeId.get(reply.nodeId());
+    if (earlier != null && reply.request().sendNanos() <= earlier.last().request().sendNanos()) {
       return false;
     }
-    boolean isSuspension = last != null && exceedsLocalTime(last, reply, nowNanos);
+    boolean isSuspension =
+        (earlier != null
+                && computeExcessMillis(earlier.baseline(), reply, nowNanos) > minSuspensionMillis)
+            || (isClockAhead
+                && (earlier == null || wasInterrupted(earlier.last(), reply, nowNanos)));
+    ClockReply baseline = reply;
     if (isSuspension) {
-      lastRepliesByNodeId.clear();
+      repliesByNodeId.clear();
+    } else if (earlier != null
+        && !hasRestarted(earlier.last(), reply)
+        && computeExcessMillis(earlier.baseline(), reply, reply.request().sendNanos()) > 0) {
+      baseline = earlier.baseline();
     }
-    lastRepliesByNodeId.put(reply.nodeId(), reply);
+    repliesByNodeId.put(reply.nodeId(), new Replies(baseline, reply));
     return isSuspension;
   }
 
-  private boolean exceedsLocalTime(ClockReply last, ClockReply reply, long nowNanos) {
-    boolean hasRestarted = reply.runTimeMillis() < last.runTimeMillis();
-    long remoteMillis = reply.runTimeMillis() - (hasRestarted ? 0 : last.runTimeMillis());
+  /**
+   * Returns the run time since {@code earlier} that the local time until the end cannot explain.
+   */
+  private static double computeExcessMillis(ClockReply earlier, ClockReply reply, long endNanos) {
+    long remoteMillis =
+        reply.runTimeMillis() - (hasRestarted(earlier, reply) ? 0 : earlier.runTimeMillis());
+    long localMillis = NANOSECONDS.toMillis(endNanos - earlier.request().sendNanos());
+    return remoteMillis - MAX_RATE_RATIO * localMillis;
+  }
+
+  /** Returns whether the node may have restarted or paused between the two replies. */
+  private boolean wasInterrupted(ClockReply last, ClockReply reply, long nowNanos) {
+    long remoteMillis = reply.runTimeMillis() - last.runTimeMillis();
     long localMillis = NANOSECONDS.toMillis(nowNanos - last.request().sendNanos());
-    return remoteMillis > MAX_RATE_RATIO * localMillis + minSuspensionMillis;
+    return hasRestarted(last, reply)
+        || localMillis > MAX_RATE_RATIO * remoteMillis + minSuspensionMillis;
+  }
+
+  private static boolean hasRestarted(ClockReply earlier, ClockReply reply) {
+    return reply.runTimeMillis() < earlier.runTimeMillis();
   }
 }
