@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The readers follow the log, but get no clock readings, so they delete nothing. */
 class ReaderWithoutTimeScenarioTest {
@@ -30,7 +29,6 @@ class ReaderWithoutTimeScenarioTest {
   private final Set<String> readerIds = new TreeSet<>();
 
   @Test
-  @ExpectedToFail("journal/bug-restarted-reader-without-time-serves-overdue-holds.md")
   void withholdsOnlyOverdueHoldAfterRestart() {
     cluster.waitForResult(
         client.commitConditionally(

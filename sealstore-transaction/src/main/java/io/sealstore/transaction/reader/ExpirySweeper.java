@@ -129,9 +129,16 @@ final class ExpirySweeper {
 
   /**
    * Returns the time by which a record is overdue, or 0 while none is or the disks refuse deletes.
+   * Without the cluster's time it uses the local wall clock, which can only delay reads.
    */
   long getOverdueMillis() {
-    return overdueMillis;
+    boolean hasClusterTime = clock.getBoundedRoundNumber() != 0 && !clock.isUnbounded();
+    if (hasClusterTime || environment.getNanoTime() < diskFullEndNanos) {
+      return overdueMillis;
+    }
+    return Math.max(
+        overdueMillis,
+        environment.getWallClockMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS));
   }
 
   /**
