@@ -6,4 +6,8 @@
 
 **Cause.** The client leaves a silent gateway after 3 s, then 6 s, then 12 s. Each request is a new call, which waits for the holds that have become overdue meanwhile.
 
-**Open,** and not attempted: a request would have to carry the age of its call, for which the HTTP API has no field. There is no test.
+**Open,** and not attempted: a request would have to carry the age of its call, for which the HTTP API has no field.
+
+**Tests.** In a rerun, single `/v1/scan` requests took 7.2 to 13.7 s, while the client's 15 s allow requests of 3, 6 and 6 s.
+`test_completes_slow_scan_that_needs_half_of_its_timeout` in `python/tests/test_gateways.py` has a tenth of these times, and is expected to fail. `test_completes_slow_scan_with_long_timeout` is its control.
+Their mock gateway decides by the request's `timeoutMillis`, so the machine's load cannot change the result. It has no deletes: a fix that adds a field for the age must add it to the mock too.

@@ -18,6 +18,9 @@ KEY = Key("python-test", "")
 REPLY = b'{"counters": [{"value": "7"}]}'
 TIMEOUT_SECONDS = 120
 
+# A tenth of the shortest time that a real scan took while each delete took 4.5 s.
+SCAN_DURATION_MILLIS = 720
+
 
 class CounterHandler(http.server.BaseHTTPRequestHandler):
     """Answers each request with the server's status and reply, which its send_body sends."""
@@ -25,7 +28,9 @@ class CounterHandler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_POST(self):
-        self.rfile.read(int(self.headers["Content-Length"]))
+        self.answer_request(self.rfile.read(int(self.headers["Content-Length"])))
+
+    def answer_request(self, request_bytes):
         self.server.connections.add(self.connection)
         self.send_response(self.server.status)
         self.send_header("Content-Length", str(len(self.server.reply)))
@@ -39,9 +44,17 @@ class CounterHandler(http.server.BaseHTTPRequestHandler):
         pass
 
 
+class SlowScanHandler(CounterHandler):
+    """Answers only if timeoutMillis covers SCAN_DURATION_MILLIS. A repeat gains nothing from an earlier request."""
+
+    def answer_request(self, request_bytes):
+        if json.loads(request_bytes)["options"]["timeoutMillis"] >= SCAN_DURATION_MILLIS:
+            super().answer_request(request_bytes)
+
+
 class GatewaysTest(unittest.TestCase):
-    def start_server(self, send_body=None, status=200, reply=REPLY):
-        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), CounterHandler)
+    def start_server(self, send_body=None, status=200, reply=REPLY, handler_class=CounterHandler):
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler_class)
         server.send_body = send_body or (lambda output: output.write(reply))
         server.status, server.reply, server.connections = status, reply, set()
         server.handle_error = lambda *arguments: None
@@ -119,6 +132,18 @@ class GatewaysTest(unittest.TestCase):
 
         with mock.patch("sealstore._gateways.REQUEST_TIMEOUT_SECONDS", 0.1):
             self.assertEqual(self.create_client(self.start_server(send_late), timeout_seconds=30).get_counter(KEY), 7)
+
+    def assert_slow_scan_completes(self, timeout_seconds):
+        server = self.start_server(reply=b'{"records": [], "position": "1"}', handler_class=SlowScanHandler)
+        with mock.patch("sealstore._gateways.REQUEST_TIMEOUT_SECONDS", 0.3):
+            self.assertEqual(self.create_client(server, timeout_seconds=timeout_seconds).scan("hold", "a"), [])
+
+    def test_completes_slow_scan_with_long_timeout(self):
+        self.assert_slow_scan_completes(TIMEOUT_SECONDS)
+
+    @unittest.expectedFailure  # python-scan-starves-while-deletes-lag
+    def test_completes_slow_scan_that_needs_half_of_its_timeout(self):
+        self.assert_slow_scan_completes(timeout_seconds=1.5)
 
     def test_ends_call_at_deadline_while_reply_keeps_arriving(self):
         def send_slowly(output):

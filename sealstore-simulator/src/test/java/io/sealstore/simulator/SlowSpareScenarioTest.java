@@ -1,0 +1,75 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.OnlineOperationsScenarioTest.requestDrain;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** The only spare storage node is a former replica that was replaced for its slow disk. */
+class SlowSpareScenarioTest {
+  private static final Duration SLOW_DISK_LATENCY = Duration.ofMillis(1200);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(70);
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 1));
+
+  private final SimulatedNode slowNode = cluster.getReplicas(0).getLast();
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-drain-waits-for-slow-spares.md",
+      withExceptions = AssertionFailedError.class)
+  void drainsReplicaToSlowSpare() {
+    replaceSlowReplica();
+
+    assertDrainCompletes();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-drain-waits-for-slow-spares.md",
+      withExceptions = AssertionFailedError.class)
+  void drainsReplicaToSpareWhoseDiskHasRecovered() {
+    replaceSlowReplica();
+    slowNode.setDiskLatency(cluster.getSpec().diskLatencyNanos());
+
+    assertDrainCompletes();
+  }
+
+  @Test
+  void drainsReplicaToSpareThatHasRestartedWithFastDisk() {
+    replaceSlowReplica();
+    slowNode.setDiskLatency(cluster.getSpec().diskLatencyNanos());
+    slowNode.kill();
+    slowNode.start();
+
+    assertDrainCompletes();
+  }
+
+  private void replaceSlowReplica() {
+    var client = new ScenarioClient(cluster);
+    slowNode.setDiskLatency(SLOW_DISK_LATENCY.toNanos());
+    cluster.pollUntil(
+        "the spare has replaced the slow replica",
+        () -> {
+          client.commitRecord(0, 10);
+          return !cluster.getReplicas(0).contains(slowNode) && cluster.isFullyReplicated();
+        });
+  }
+
+  private void assertDrainCompletes() {
+    String nodeId = cluster.getReplicas(0).getFirst().getId();
+
+    boolean isDrained =
+        cluster.tryPollUntil(
+            () -> requestDrain(cluster, nodeId) && cluster.isFullyReplicated(), DRAIN_TIMEOUT);
+
+    assertThat(isDrained).as("isDiskSlow=%s", slowNode.getHealth().isDiskSlow()).isTrue();
+    assertThat(cluster.getReplicas(0)).contains(slowNode);
+  }
+}
