@@ -12,13 +12,16 @@ import io.sealstore.log.disk.Envelope;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.backup.BackupDirectory;
 import io.sealstore.tools.backup.BackupManifest;
+import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.backup.BackupSeries;
+import io.sealstore.tools.files.DurableFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -325,6 +329,109 @@ class BackupSeriesTest {
     assertThat(startBackup(source, "--retention", 0).waitFor()).isOne();
 
     assertThat(getGeneration(1)).exists();
+  }
+
+  @Test
+  @ExpectedToFail("truncated-generation-admits-other-cluster")
+  void refusesOtherClusterIdAfterTruncatedGeneration() throws Exception {
+    createTwoGenerations();
+    changeIdentity(getGeneration(2), "-other", /* fingerprintDelta= */ 0);
+    Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
+
+    assertBackupRefusesSource();
+  }
+
+  @Test
+  @ExpectedToFail("truncated-generation-admits-other-cluster")
+  void refusesOtherLastEntryAfterTruncatedGeneration() throws Exception {
+    createTwoGenerations();
+    changeIdentity(getGeneration(2), "", /* fingerprintDelta= */ 1);
+    Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
+
+    assertBackupRefusesSource();
+  }
+
+  @Test
+  @ExpectedToFail("truncated-generation-admits-other-cluster")
+  void refusesOtherLastEntryBeforeDamagedManifest() throws Exception {
+    createTwoGenerations();
+    changeIdentity(getGeneration(2), "", /* fingerprintDelta= */ 1);
+    Files.write(
+        Files.createDirectory(getGeneration(3)).resolve("manifest"),
+        Arrays.copyOf(Files.readAllBytes(getGeneration(2).resolve("manifest")), 20));
+
+    assertBackupRefusesSource();
+  }
+
+  @Test
+  @ExpectedToFail("verify-backup-stops-at-damaged-generation")
+  void verifiesGenerationAfterDamagedOne() throws Exception {
+    createTwoGenerations();
+    String expectedRange = "lastPosition=" + readNewestManifest().getLastPosition();
+
+    for (String name : List.of("log-000000", "manifest")) {
+      Path file = getGeneration(1).resolve(name);
+      try (var channel = FileChannel.open(file, WRITE)) {
+        channel.truncate(20);
+      }
+      runCommand("verify-backup", "--from", series).assertFailure("file=" + file, expectedRange);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("restore-prefers-truncated-generation")
+  void restoresFromPredecessorOfTruncatedGeneration() throws Exception {
+    long position = putSeat(source, "a", 1);
+    source.runSubcommand("backup", "--to", getGeneration(1)).assertSuccess();
+    source.runSubcommand("backup", "--to", getGeneration(2)).assertSuccess();
+    Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
+
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
+      target.runSubcommand("restore", "--from", series, "--position", position).assertSuccess();
+      target.runSubcommand("get", "seat", "a").assertSuccess();
+    }
+  }
+
+  private void assertBackupRefusesSource() throws Exception {
+    Process backup =
+        CommandResult.createCommand(
+                "backup", "--config", source.getClusterFile(), "--to", series, "--continuous")
+            .start();
+    processes.add(backup);
+
+    Optional<String> outcome =
+        backup
+            .errorReader()
+            .lines()
+            .filter(line -> line.contains("another log") || line.contains("lastPosition="))
+            .findFirst();
+    assertThat(outcome.orElseThrow()).contains("holds a backup of another log");
+    assertThat(backup.waitFor()).isOne();
+  }
+
+  /** Simulates a backup of another log with the same logId, as all logs of version 0.2.0 have. */
+  private static void changeIdentity(Path generation, String clusterIdSuffix, long fingerprintDelta)
+      throws IOException {
+    BackupManifest manifest = new BackupDirectory(generation).readManifest();
+    LogSegment segment = manifest.segments().getFirst();
+    var changedManifest =
+        new BackupManifest(
+            manifest.backupId(),
+            manifest.clusterId() + clusterIdSuffix,
+            manifest.logId(),
+            manifest.shardCount(),
+            manifest.checkpoints(),
+            manifest.checkpointBytes(),
+            List.of(
+                new LogSegment(
+                    segment.sizeBytes(),
+                    segment.endFingerprint() + fingerprintDelta,
+                    segment.end())),
+            manifest.summary(),
+            manifest.lastTimeMillis(),
+            manifest.initialBytes());
+    var envelope = new Envelope<>(BackupManifest.class, 3, new DiskOwner("", "backup"));
+    DurableFiles.replaceFile(generation.resolve("manifest"), envelope.encode(changedManifest));
   }
 
   /** Returns a position of the first generation, which a retention of 0 makes obsolete. */
