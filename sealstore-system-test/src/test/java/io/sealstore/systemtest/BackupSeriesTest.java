@@ -332,7 +332,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("truncated-generation-admits-other-cluster")
   void refusesOtherClusterIdAfterTruncatedGeneration() throws Exception {
     createTwoGenerations();
     changeIdentity(getGeneration(2), "-other", /* fingerprintDelta= */ 0);
@@ -342,7 +341,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("truncated-generation-admits-other-cluster")
   void refusesOtherLastEntryAfterTruncatedGeneration() throws Exception {
     createTwoGenerations();
     changeIdentity(getGeneration(2), "", /* fingerprintDelta= */ 1);
@@ -352,7 +350,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("truncated-generation-admits-other-cluster")
   void refusesOtherLastEntryBeforeDamagedManifest() throws Exception {
     createTwoGenerations();
     changeIdentity(getGeneration(2), "", /* fingerprintDelta= */ 1);

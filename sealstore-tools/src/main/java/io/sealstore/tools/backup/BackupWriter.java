@@ -7,6 +7,7 @@ import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
+import io.sealstore.tools.backup.LogConnection.TrimmedException;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transaction.format.BatchEntry;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -89,10 +91,7 @@ final class BackupWriter implements Closeable {
             ? LegacyRanges.correctRange(directory, directory.readManifest())
             : null;
     if (previous != null) {
-      currentEnd.checkLog(directory, previous);
-      if (!previous.clusterId().equals(config.cluster().clusterId())) {
-        throw directory.createForeignLogException(previous.clusterId());
-      }
+      currentEnd.checkLog(directory, previous, config.cluster().clusterId());
       directory.checkFileSizes(previous);
     }
     var log = new LogConnection(config, currentEnd.logId());
@@ -103,6 +102,33 @@ final class BackupWriter implements Closeable {
     } catch (IOException | InterruptedException | RuntimeException e) {
       log.close();
       throw e;
+    }
+  }
+
+  /**
+   * Compares the last entry of a backup that no writer continues with the log's, unless the log has
+   * trimmed it.
+   */
+  static void checkLastEntry(
+      ClientConfig config, BackupDirectory directory, BackupManifest manifest)
+      throws IOException, InterruptedException {
+    long lastOffset = manifest.getLastOffset();
+    if (lastOffset < Layout.FIRST_OFFSET) {
+      return;
+    }
+    var isFirstEntry = new AtomicBoolean(true);
+    try (var log = new LogConnection(config, manifest.logId())) {
+      log.startCopy(
+          lastOffset,
+          BATCH_TAGS,
+          (offset, entry) -> {
+            if (isFirstEntry.getAndSet(false)) {
+              checkFingerprint(directory, manifest, offset, computeFingerprint(entry));
+            }
+          });
+      log.waitForOffset(lastOffset);
+    } catch (TrimmedException _) {
+      // Only LogEnd.checkLog can identify this log.
     }
   }
 
@@ -175,11 +201,7 @@ final class BackupWriter implements Closeable {
   private synchronized void handleEntry(long offset, byte @Nullable [] entry) throws IOException {
     long fingerprint = computeFingerprint(entry);
     if (previous != null && copiedOffset < getPreviousOffset()) {
-      // The previous last offset is read again, because all logs of version 0.2.0 have one id.
-      if (offset != getPreviousOffset()
-          || fingerprint != previous.segments().getLast().endFingerprint()) {
-        throw directory.createForeignLogException(previous.clusterId());
-      }
+      checkFingerprint(directory, previous, offset, fingerprint);
     } else if (entry != null && EntryKind.of(entry).isBatch()) {
       batch.decodeEntry(entry);
       summary = summary.withBatch(offset, batch);
@@ -236,6 +258,16 @@ final class BackupWriter implements Closeable {
 
   private long getPreviousOffset() {
     return Objects.requireNonNull(previous).getLastOffset();
+  }
+
+  /** The last offset of a backup is read again, because all logs of version 0.2.0 have one id. */
+  private static void checkFingerprint(
+      BackupDirectory directory, BackupManifest manifest, long offset, long fingerprint)
+      throws IOException {
+    if (offset != manifest.getLastOffset()
+        || fingerprint != manifest.segments().getLast().endFingerprint()) {
+      throw directory.createForeignLogException(manifest.clusterId());
+    }
   }
 
   /** The header of a batch includes the random incarnation of its gateway. */

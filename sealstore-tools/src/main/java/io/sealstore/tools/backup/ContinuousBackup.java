@@ -168,7 +168,10 @@ public final class ContinuousBackup {
       LogEnd end = fetchEnd();
       hasReachedCluster = true;
       if (newest != null) {
-        end.checkLog(newest.directory(), newest.manifest());
+        end.checkLog(newest.directory(), newest.manifest(), config.cluster().clusterId());
+        if (continuedDirectory == null) {
+          BackupWriter.checkLastEntry(config, newest.directory(), newest.manifest());
+        }
       }
       current =
           startWriter(

@@ -24,8 +24,11 @@ record LogEnd(long timeMillis, ClusterDigests digests, long logId) {
   }
 
   /** Throws unless the backup in {@code directory} is one of this log. */
-  void checkLog(BackupDirectory directory, BackupManifest manifest) throws IOException {
-    if (manifest.logId() != logId || manifest.getLastPosition() > getPosition()) {
+  void checkLog(BackupDirectory directory, BackupManifest manifest, String clusterId)
+      throws IOException {
+    if (!manifest.clusterId().equals(clusterId)
+        || manifest.logId() != logId
+        || manifest.getLastPosition() > getPosition()) {
       throw directory.createForeignLogException(manifest.clusterId());
     }
   }
