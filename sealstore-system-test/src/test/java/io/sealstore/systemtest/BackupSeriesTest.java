@@ -376,7 +376,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("restore-prefers-truncated-generation")
   void restoresFromPredecessorOfTruncatedGeneration() throws Exception {
     long position = putSeat(source, "a", 1);
     source.runSubcommand("backup", "--to", getGeneration(1)).assertSuccess();

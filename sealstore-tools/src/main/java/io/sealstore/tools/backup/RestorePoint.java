@@ -44,9 +44,15 @@ public record RestorePoint(
 
   private static Generation findGeneration(
       List<Generation> generations, Predicate<BackupRange> condition, String target) {
-    return generations.reversed().stream()
-        .filter(generation -> condition.test(generation.manifest().getRange()))
+    List<Generation> candidates =
+        generations.reversed().stream()
+            .filter(generation -> condition.test(generation.manifest().getRange()))
+            .toList();
+    // If all candidates are truncated, the replay of the newest names the file.
+    return candidates.stream()
+        .filter(generation -> generation.findFileSizeFailure().isEmpty())
         .findFirst()
+        .or(() -> candidates.stream().findFirst())
         .orElseThrow(() ->
             new IllegalArgumentException(
                 target
