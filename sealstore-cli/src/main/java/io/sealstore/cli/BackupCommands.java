@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -160,15 +161,43 @@ final class BackupCommands {
     public Integer call() throws IOException, InterruptedException {
       var series = new BackupSeries(directory);
       try (var _ = series.preventDeletion()) {
-        List<Generation> generations = series.readGenerations();
-        for (Generation generation : generations) {
+        printBackup(verifyGenerations(series), true);
+      }
+      return ExitCode.OK;
+    }
+
+    /** Throws the first failure only after it has replayed all readable generations. */
+    private List<Generation> verifyGenerations(BackupSeries series)
+        throws IOException, InterruptedException {
+      List<IOException> failures = new ArrayList<>();
+      List<Generation> generations;
+      try {
+        generations = series.readGenerations();
+      } catch (IOException e) {
+        failures.add(e);
+        generations = series.readIntactGenerations(/* needsNewest= */ false);
+      }
+      List<Generation> verifiedGenerations = new ArrayList<>();
+      for (Generation generation : generations) {
+        try {
           new BackupReplay(
                   generation.directory(), generation.manifest(), passes.getSettings(), progress)
               .verifyBackup();
+          verifiedGenerations.add(generation);
+        } catch (IOException e) {
+          if (!failures.isEmpty()) {
+            progress.printLine("directory=" + generation.directory() + " is not verified: " + e);
+          }
+          failures.add(e);
         }
-        printBackup(generations, true);
       }
-      return ExitCode.OK;
+      if (failures.isEmpty()) {
+        return verifiedGenerations;
+      }
+      for (BackupRange range : BackupSeries.mergeRanges(verifiedGenerations)) {
+        progress.printLine("The verified generations cover " + range);
+      }
+      throw failures.getFirst();
     }
   }
 

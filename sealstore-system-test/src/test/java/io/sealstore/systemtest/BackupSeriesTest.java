@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -361,7 +360,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("verify-backup-stops-at-damaged-generation")
   void verifiesGenerationAfterDamagedOne() throws Exception {
     createTwoGenerations();
     String expectedRange = "lastPosition=" + readNewestManifest().getLastPosition();
