@@ -29,6 +29,15 @@ and `LogOracle` began there. `refusesStoredFeedPositionOfFormerLog` passed, but 
 | 20 | An assertion on the new log fails in `FormerLogScenarioTest` or `UpgradeScenarioTest`. |
 | 2 | A scenario's gap never appears, and one of `TrimLeaseScenarioTest`. |
 
-The likely causes are oracles and scenarios that assume offset 1, which was not confirmed. **This fix is left to finish.** It needs those, a first offset of 1 in the scenarios of released logs, and a run of all system tests.
+**A third attempt** finished it, in 34 files. The oracle had no digest for the gap, and scenarios named offsets. Four real defects needed changes too: `ofUnchangedRange` compared with the empty state
+at a position in the gap, a feed from `trimPosition - 1` was refused, the checkpoint pace counted the gap as disk space, and the status page counted it as entries. The simulator's tests, 400 seeds and 31 system test classes then passed.
+
+It was not merged, because it harms plain use to protect a rare one:
+
+- `readChanges` from position 0 with a small `through` returns an empty page that never advances, and a range that starts in the gap is refused. Programs for 0.2.0 would break on every new cluster.
+- `restore --position` with a position in the gap gives an empty store.
+- A former position is still accepted as a deletion's bound without a `logId`, and as a lower minimum position.
+- Most scenarios had to keep offset 1, and so would no longer run what production runs. Among them were two tests of slow disks that fail at a random offset with their fixed seeds.
+  `leavesNoOutcomeUnknownOnSaturatedDisksWithLongQueue` failed with seven of the seeds 1 to 10, but also with three at offset 1. The causes were not traced.
 
 **Tests.** `ChangeFeedPrefetchTest.failsInClusterThatWasCreatedAnew` and the three after it, of which the last is expected to fail.

@@ -1,0 +1,115 @@
+package io.sealstore.simulator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.server.NodeSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The procedure of docs/backup.md that removes a deleted value from the storage nodes' files. */
+class ErasureScenarioTest {
+  private static final Key KEY = Key.of(ScenarioClient.TABLE, "customer");
+  private static final String VALUE = "b7f1c09e5a2d4683";
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          /* seed= */ 1, ClusterSpec.of(1, 1, 1, 1).withSettings(NodeSettings.DEFAULT));
+
+  @BeforeEach
+  void putAndDeleteValue() throws IOException {
+    var client = new ScenarioClient(cluster).getApi();
+    cluster.waitForResult(
+        client.runTransaction(transaction -> {
+          transaction.put(KEY, VALUE.getBytes(ISO_8859_1));
+          return CompletableFuture.completedFuture(true);
+        }));
+    cluster.waitForResult(
+        client.runTransaction(transaction -> {
+          transaction.delete(KEY);
+          return CompletableFuture.completedFuture(true);
+        }));
+    assertThat(listFilesWithValue()).isNotEmpty();
+  }
+
+  @Test
+  void erasesValueByRestartAndCheckpoint() throws IOException {
+    restartStorageNodes();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasesValueFromNewReplicaByTwoCheckpoints() throws IOException {
+    runCheckpoint();
+    restartStorageNodes();
+    replaceReplica();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("spare-keeps-deleted-value: a trim does not finish the open log file")
+  void erasesValueFromNewReplicaByOneCheckpoint() throws IOException {
+    restartStorageNodes();
+    replaceReplica();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  private void restartStorageNodes() {
+    for (SimulatedNode node : cluster.getNodes(Role.STORAGE)) {
+      node.kill();
+    }
+    cluster.startNodes();
+    cluster.waitUntilServing();
+    cluster.pollUntil("the cluster is fully replicated", cluster::isFullyReplicated);
+  }
+
+  private void replaceReplica() {
+    SimulatedNode replica = cluster.getReplicas(0).getFirst();
+    replica.kill();
+    cluster.pollUntil("the spare is a replica", () -> !cluster.getReplicas(0).contains(replica));
+    replica.start();
+    cluster.pollUntil("the cluster is fully replicated", cluster::isFullyReplicated);
+  }
+
+  /** Also waits for the deletion of recycled files. */
+  private void runCheckpoint() {
+    cluster
+        .getOperator()
+        .sendRequest(cluster.getNodes(Role.READER).getFirst().getId(), CheckpointRequest::new);
+    cluster.runFor(Duration.ofSeconds(60));
+  }
+
+  private List<String> listFilesWithValue() throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes(Role.STORAGE)) {
+      for (String name : node.getDirectory().listFiles()) {
+        try (var file = node.getDirectory().openFile(name)) {
+          ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+          file.read(contents, 0);
+          if (new String(contents.array(), ISO_8859_1).contains(VALUE)) {
+            paths.add(node.getId() + "/" + name);
+          }
+        }
+      }
+    }
+    return paths;
+  }
+}
