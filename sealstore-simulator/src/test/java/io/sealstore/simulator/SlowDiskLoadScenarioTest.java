@@ -38,6 +38,7 @@ class SlowDiskLoadScenarioTest {
       SimulatedCluster.startCluster(
           1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
 
+  private int startedPutCount;
   private int commitCount;
   private int failureCount;
   private int unknownCount;
@@ -47,8 +48,7 @@ class SlowDiskLoadScenarioTest {
   void commitsAndExpiresAfterLossesOnSlowDisks(int latencyMillis) {
     SimulatedClient client = cluster.connectClient();
     putExpiringRecord(client);
-    long latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
-    cluster.getNodes(Role.STORAGE).forEach(node -> node.setDiskLatency(latencyNanos));
+    setDiskLatency(latencyMillis);
     for (int index = 0; index < WRITER_COUNT; index++) {
       writeRepeatedly(client, Key.of("bulk", "p" + index));
     }
@@ -63,6 +63,42 @@ class SlowDiskLoadScenarioTest {
     assertThat(failureCount).isZero();
     assertThat(commitCount).isGreaterThan(2 * WRITER_COUNT);
     assertRecordHasExpired();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 600})
+  void admitsBurstAfterLightLoadOnSlowDisks(int latencyMillis) {
+    SimulatedClient client = cluster.connectClient();
+    for (int step = 1; step <= 600; step++) {
+      setDiskLatency(Math.min(2 * step, latencyMillis));
+      startPuts(client, /* putCount= */ 1, new byte[100]);
+      cluster.runFor(Duration.ofMillis(20));
+    }
+
+    for (int step = 0; step < 125; step++) {
+      startPuts(client, /* putCount= */ step == 0 ? 50 : 1, VALUE);
+      cluster.runFor(Duration.ofMillis(step == 0 ? 2000 : 40));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(commitCount).isEqualTo(startedPutCount);
+  }
+
+  private void setDiskLatency(int latencyMillis) {
+    long latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
+    cluster.getNodes(Role.STORAGE).forEach(node -> node.setDiskLatency(latencyNanos));
+  }
+
+  private void startPuts(SimulatedClient client, int putCount, byte[] value) {
+    for (int index = 0; index < putCount; index++) {
+      Key key = Key.of("bulk", "p" + startedPutCount++);
+      var _ =
+          client
+              .getApi()
+              .commitConditionally(
+                  TransactionOptions.DEFAULT, Map.of(), writes -> writes.put(key, value))
+              .thenRun(() -> commitCount++);
+    }
   }
 
   private void putExpiringRecord(SimulatedClient client) {

@@ -30,22 +30,29 @@ final class AppendWindow {
   private long limitBytes = INITIAL_BYTES;
   private long lastFullNanos = Long.MIN_VALUE;
 
+  /** The last send that left more than {@link #BYTES_AFTER_LOSS} in flight. */
+  private long lastLoadedNanos = Long.MIN_VALUE;
+
   /**
-   * Falls towards the shortest time from a grant to its completion since the limit was last at most
-   * {@link #BYTES_AFTER_LOSS}. It excludes the transfer over a slow link, on which more bytes only
-   * queue.
+   * The time from a grant to its completion without queueing. It rises only while the limit or the
+   * bytes in flight are at most {@link #BYTES_AFTER_LOSS}, and falls towards each shorter time. It
+   * excludes the transfer over a slow link, on which more bytes only queue.
    */
   private long baseLatencyNanos;
 
   /** Null unless the window has been full ever since a latency was too high. */
   private @Nullable DrainRate saturatedRate;
 
+  /** When {@link #saturatedRate} expires. No completion corrects it while nothing is in flight. */
+  private long rateExpiryNanos = Long.MAX_VALUE;
+
   long getLimitBytes() {
     return limitBytes;
   }
 
   /** Returns how long {@code sizeBytes} take to pass, or 0 unless the path is saturated. */
-  long estimateDrainNanos(long sizeBytes) {
+  long estimateDrainNanos(long sizeBytes, long nowNanos) {
+    discardExpiredRate(nowNanos);
     return saturatedRate == null ? 0 : saturatedRate.estimateDrainNanos(sizeBytes);
   }
 
@@ -53,6 +60,17 @@ final class AppendWindow {
   void recordSend(long inFlightBytes, long nowNanos) {
     if (inFlightBytes >= limitBytes) {
       lastFullNanos = nowNanos;
+    }
+    if (inFlightBytes > BYTES_AFTER_LOSS) {
+      lastLoadedNanos = nowNanos;
+    }
+    discardExpiredRate(nowNanos);
+    rateExpiryNanos = Long.MAX_VALUE;
+  }
+
+  private void discardExpiredRate(long nowNanos) {
+    if (nowNanos >= rateExpiryNanos) {
+      saturatedRate = null;
     }
   }
 
@@ -66,11 +84,13 @@ final class AppendWindow {
     long latencyNanos = nowNanos - sendNanos;
     long writeNanos = nowNanos - grantNanos;
     long windowBytes = Math.max(limitBytes, inFlightBytes);
-    if (limitBytes <= BYTES_AFTER_LOSS) {
+    boolean wasLightlyLoaded = lastLoadedNanos < sendNanos;
+    if (limitBytes <= BYTES_AFTER_LOSS || (wasLightlyLoaded && writeNanos > baseLatencyNanos)) {
       baseLatencyNanos = writeNanos;
     } else if (writeNanos < baseLatencyNanos) {
+      long roundBytes = wasLightlyLoaded ? Math.max(1, inFlightBytes) : windowBytes;
       baseLatencyNanos -=
-          (baseLatencyNanos - writeNanos) / (BASE_LATENCY_ROUND_COUNT * windowBytes) * entryBytes;
+          (baseLatencyNanos - writeNanos) / (BASE_LATENCY_ROUND_COUNT * roundBytes) * entryBytes;
     }
     boolean wasFull = lastFullNanos >= sendNanos;
     boolean hasQueue =
@@ -82,6 +102,9 @@ final class AppendWindow {
     } else if (hasQueue) {
       saturatedRate = new DrainRate();
       saturatedRate.recordCompletion(windowBytes, sendNanos, nowNanos);
+    }
+    if (inFlightBytes == entryBytes) {
+      rateExpiryNanos = nowNanos + DrainRate.MAX_HISTORY_NANOS;
     }
     if (hasQueue) {
       boolean isLinkSlow = grantNanos - sendNanos > writeNanos;

@@ -4,7 +4,7 @@ import io.sealstore.protocol.runtime.Timing;
 
 /** The recent rate at which appends complete, over the time in which any of them was in flight. */
 final class DrainRate {
-  private static final long MAX_HISTORY_NANOS = Timing.LOSS_TIMEOUT_NANOS;
+  static final long MAX_HISTORY_NANOS = Timing.LOSS_TIMEOUT_NANOS;
 
   private double completedBytes;
   private long elapsedNanos;

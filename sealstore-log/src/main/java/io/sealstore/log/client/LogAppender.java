@@ -108,7 +108,7 @@ public final class LogAppender {
    * Returns how long appending {@code sizeBytes} takes, or 0 unless disks or links are saturated.
    */
   public long estimateDrainNanos(long sizeBytes) {
-    return window.estimateDrainNanos(sizeBytes);
+    return window.estimateDrainNanos(sizeBytes, environment.getNanoTime());
   }
 
   /** Returns the number of appends that have no offset yet. */
