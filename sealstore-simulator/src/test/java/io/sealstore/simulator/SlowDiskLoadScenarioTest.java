@@ -127,6 +127,21 @@ class SlowDiskLoadScenarioTest {
   }
 
   @Test
+  void keepsEpochOnSaturatedSharedLink() {
+    limitBandwidth(sent ->
+        sent.senderId().startsWith("gateway") && sent.receiverId().startsWith("storage")
+            ? "shared"
+            : "");
+    startWriters(/* writerCount= */ 10);
+    cluster.runFor(Duration.ofSeconds(25));
+    long epoch = cluster.getLayout().epoch();
+
+    cluster.runFor(Duration.ofSeconds(35));
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void leavesNoOutcomeUnknownOnSaturatedLinksWithShortQueue() {
     limitBandwidth(sent ->
         sent.senderId().startsWith("gateway") && sent.receiverId().startsWith("storage")

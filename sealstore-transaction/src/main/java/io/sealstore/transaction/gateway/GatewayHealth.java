@@ -83,9 +83,9 @@ final class GatewayHealth {
   void publishWeights() {
     int weight = getWeight();
     boolean mustMostClientsLeave = weight <= context.health().gateway.weight() / 2;
-    context.health().gateway =
-        new GatewayState(
-            stallNanos >= Timing.STALL_TIMEOUT_NANOS, weight, latencyWeight.getLatencyNanos());
+    // A new epoch does not speed up a saturated link, and the entries on it would be sent again.
+    boolean isStalled = stallNanos >= Timing.STALL_TIMEOUT_NANOS + computeLinkDelayNanos();
+    context.health().gateway = new GatewayState(isStalled, weight, latencyWeight.getLatencyNanos());
     weightsByGatewayId.put(environment.getSelf().nodeId(), weight);
     admission.setWeights(
         weightsByGatewayId.entrySet().stream()
@@ -93,6 +93,10 @@ final class GatewayHealth {
             .map(entry -> new GatewayWeight(entry.getKey(), entry.getValue()))
             .toList(),
         /* isUrgent= */ mustMostClientsLeave);
+  }
+
+  private long computeLinkDelayNanos() {
+    return Math.min(batcher.backlog.computeLinkDelayNanos(), Timing.MAX_LAG_NANOS);
   }
 
   private int getWeight() {
@@ -153,8 +157,7 @@ final class GatewayHealth {
     // Short stalls of the commits and of each shard can follow each other without a gap.
     long lagNanos = Math.min(clock.getTickNanos() - lagStartNanos, stallNanos);
     // The clients of a saturated link would send all their commits again, and saturate the next.
-    long linkDelayNanos = Math.min(batcher.backlog.computeLinkDelayNanos(), Timing.MAX_LAG_NANOS);
-    if (lagNanos >= REPORT_DELAY_NANOS + linkDelayNanos && !isExcluded) {
+    if (lagNanos >= REPORT_DELAY_NANOS + computeLinkDelayNanos() && !isExcluded) {
       isExcluded = true;
       exclusionCount.increment();
     }
