@@ -69,6 +69,7 @@ With a window that grows only while it is reached, one fast sync as the base lat
 
 **Open.** A gateway knows the rate only after an append has completed. In the runs above, 50 to 108 commits of the first 25 s were unknown. Refusing earlier would refuse the backlog of every failover.
 On saturated links with a long queue, clients still change gateways at times, and the next one admits too much: up to 32 of 108 outcomes with 60 writers, and up to 1,074 of 2,590 with 1,000 writers of 10 KB.
+With seeds 4, 9, 10 and 12 of the first twelve, `leavesNoOutcomeUnknownOnSaturatedDisksWithLongQueue` has 15 commits and 24 unknown outcomes between 25 s and 40 s; the others have 37 and 0. The counts are the same before and after [slower-syncs-shrink-window](bug-slower-syncs-shrink-window.md).
 
 ## Tests
 
