@@ -16,6 +16,7 @@ import io.sealstore.simulator.runtime.Transmission;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ class SlowDiskLoadScenarioTest {
       SimulatedCluster.startCluster(
           1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
 
+  private boolean renewsTimeToLive;
   private int startedPutCount;
   private int commitCount;
   private int failureCount;
@@ -128,10 +130,7 @@ class SlowDiskLoadScenarioTest {
 
   @Test
   void keepsEpochOnSaturatedSharedLink() {
-    limitBandwidth(sent ->
-        sent.senderId().startsWith("gateway") && sent.receiverId().startsWith("storage")
-            ? "shared"
-            : "");
+    limitSharedLinkBandwidth();
     startWriters(/* writerCount= */ 10);
     cluster.runFor(Duration.ofSeconds(25));
     long epoch = cluster.getLayout().epoch();
@@ -173,6 +172,24 @@ class SlowDiskLoadScenarioTest {
     cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(unknownCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-saturated-link-repeats-epoch-changes.md",
+      withExceptions = AssertionFailedError.class)
+  void leavesNoOutcomeUnknownForRenewalsOnSaturatedLink() {
+    limitSharedLinkBandwidth();
+    renewsTimeToLive = true;
+
+    assertNoUnknownOutcome(/* writerCount= */ 10);
+  }
+
+  private void limitSharedLinkBandwidth() {
+    limitBandwidth(sent ->
+        sent.senderId().startsWith("gateway") && sent.receiverId().startsWith("storage")
+            ? "shared"
+            : "");
   }
 
   private void assertNoUnknownOutcomeOnSaturatedDisks(int writerCount) {
@@ -235,12 +252,22 @@ class SlowDiskLoadScenarioTest {
     assertThat(commitCount).isPositive();
   }
 
+  private CompletableFuture<?> startWrite(SimulatedClient client, Key key) {
+    var api = client.getApi();
+    if (renewsTimeToLive) {
+      return api.runTransaction(transaction ->
+          transaction
+              .get(key)
+              .thenRun(() -> transaction.put(key, VALUE, Duration.ofSeconds(5)))
+              .thenApply(_ -> true));
+    }
+    return api.commitConditionally(
+        TransactionOptions.DEFAULT, Map.of(), writes -> writes.put(key, VALUE));
+  }
+
   private void writeRepeatedly(SimulatedClient client, Key key) {
     var _ =
-        client
-            .getApi()
-            .commitConditionally(
-                TransactionOptions.DEFAULT, Map.of(), writes -> writes.put(key, VALUE))
+        startWrite(client, key)
             .whenComplete((_, failure) -> {
               commitCount += failure == null ? 1 : 0;
               failureCount += failure == null ? 0 : 1;
