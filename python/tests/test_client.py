@@ -490,6 +490,27 @@ class ClientTest(unittest.TestCase):
                 client.run_transaction(self.sell_seat, idempotency_key=key, timeout_seconds=86400)
             self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
 
+    @unittest.expectedFailure  # repeat-returns-result-of-later-request
+    def test_returns_own_result_although_request_without_fingerprint_has_reused_its_expired_key(self):
+        def sell_ticket(tx, ticket):
+            tx.put(self.create_key(ticket), "sold")
+            tx.set_stored_result(ticket)
+
+        def reuse_key_after_lifetime(_):
+            self.client.delete_idempotency_key(key.name)
+            self.client.run_transaction(lambda tx: sell_ticket(tx, b"18"), idempotency_key=key)
+            clock.side_effect = lambda: read_clock() + 7200
+            return create_refusal(403, "permission_denied")
+
+        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
+        client = self.connect_with_faults([drop_reply, reuse_key_after_lifetime])
+        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
+            with self.assertRaises(OutcomeUnknownError):
+                client.run_transaction(lambda tx: sell_ticket(tx, b"17"), idempotency_key=key, timeout_seconds=86400)
+            result = client.run_transaction(lambda tx: sell_ticket(tx, b"17"), idempotency_key=key)
+        position = self.client.get_records([self.create_key(b"17")])[0].version
+        self.assertEqual((result.is_duplicate, result.stored_result, result.position), (True, b"17", position))
+
     def test_refuses_repeat_if_other_request_has_reused_its_deleted_key(self):
         key, other_key = (IdempotencyKey(self.partition, fingerprint=value) for value in ("sale", "other"))
         client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
@@ -513,6 +534,27 @@ class ClientTest(unittest.TestCase):
             client.run_transaction(self.sell_seat, idempotency_key=key)
         position = self.client.resolve_outcome(failure.exception.transaction_id)
         self.assertEqual(position, self.client.get_records([self.seat])[0].version)
+
+    @unittest.expectedFailure  # joined-id-omits-running-call
+    def test_resolves_running_call_by_id_of_repeat(self):
+        def sell_seat_after_overlapping_call(tx):
+            self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)
+            return self.sell_seat(tx)
+
+        def refuse_lookup(_):
+            return create_refusal(403, "permission_denied")
+
+        def repeat_during_commit(forward):
+            forward()
+            try:
+                client.run_transaction(self.sell_seat, idempotency_key=key)
+            except OutcomeUnknownError as error:
+                repeat_ids.append(error.transaction_id)
+
+        key, repeat_ids = IdempotencyKey(self.partition), []
+        client = self.connect_with_faults([lambda _: None, refuse_lookup, repeat_during_commit, refuse_lookup, refuse_lookup])
+        self.assertRaises(OutcomeUnknownError, client.run_transaction, sell_seat_after_overlapping_call, idempotency_key=key)
+        self.assertEqual(self.client.resolve_outcome(repeat_ids[0]), self.client.get_records([self.seat])[0].version)
 
     def test_remembers_unknown_commit_during_repeat_beside_other_call(self):
         def run_other_call_after_lifetime(_):

@@ -237,6 +237,31 @@ class ReaderCatchUpScenarioTest {
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-optimistic-attempt-runs-twice.md",
+      withExceptions = AssertionFailedError.class)
+  void commitsFirstOptimisticAttemptIfHoldExpiresAfterItsSnapshot() {
+    sweeps.releaseMessages();
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    var delay = new CompletableFuture<Boolean>();
+    var sale =
+        client.runTransaction(transaction -> {
+          transaction.put(TICKET.withSortKey(new byte[1]), new byte[1]);
+          return transaction
+              .get(TICKET)
+              .thenCompose(_ -> delay)
+              .thenCompose(_ -> transaction.getSnapshotView().get(HOLD));
+        });
+    cluster.runFor(Duration.ofSeconds(3));
+
+    delay.complete(true);
+
+    var result = cluster.waitForResult(sale);
+    assertThat(result.retries().isEmpty()).as("isFirstAttempt").isTrue();
+    assertThat(result.value()).isPresent();
+  }
+
   /** Each read meets holds that are overdue by then, but only the first were so at the start. */
   @Test
   void finishesTransactionOfTwoReadsWhileHoldsKeepBecomingOverdue() {

@@ -14,11 +14,14 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Two clients of one thread use the same idempotency key while replies are lost. */
 class SharedThreadRepeatScenarioTest {
@@ -91,6 +94,26 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-returns-result-of-later-request.md",
+      withExceptions = AssertionFailedError.class)
+  void returnsOwnResultAlthoughRequestWithoutFingerprintHasReusedItsExpiredKey() {
+    awaitUnknownId(sellTicket(first, 17));
+    cluster.runFor(Duration.ofSeconds(3));
+    awaitUnknownId(sellTicket(first, 17));
+    replies.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(7));
+    var otherResult = cluster.waitForResult(sellTicket(cluster.connectClient().getApi(), 18));
+
+    var result = cluster.waitForResult(sellTicket(first, 17));
+
+    assertThat(otherResult.kind()).isEqualTo(Kind.COMMITTED);
+    assertThat(result.kind()).isEqualTo(Kind.DUPLICATE);
+    assertThat(result.storedResult().orElseThrow()).isEqualTo(new byte[] {17});
+    assertThat(result.position().value()).isLessThan(otherResult.position().value());
+  }
+
+  @Test
   void namesOwnCommitBesideThatOfOtherClient() {
     var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
     cluster.runFor(OPTIONS.timeout().dividedBy(2));
@@ -122,9 +145,40 @@ class SharedThreadRepeatScenarioTest {
         .isEqualTo(isFirstSale || isSecondSale);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joined-id-omits-running-call.md",
+      withExceptions = AssertionFailedError.class)
+  void resolvesCallThatEndsDuringRepeatByIdOfRepeat() {
+    var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
+    cluster.runFor(OPTIONS.timeout().dividedBy(2));
+    var sale = sellSeat(first);
+    awaitUnknownId(refusedCall);
+
+    String repeatId = awaitUnknownId(sellSeat(first));
+
+    String saleId = awaitUnknownId(sale);
+    replies.releaseMessages();
+    var position = cluster.waitForResult(second.resolveOutcome(OPTIONS, saleId)).orElseThrow();
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, repeatId)))
+        .isEqualTo(Optional.of(position));
+  }
+
   private String awaitUnknownId(CompletableFuture<?> call) {
     return cluster.waitForResult(
         call.handle((_, failure) -> ((OutcomeUnknownException) failure).getTransactionId()));
+  }
+
+  /** A function's idempotency key has no fingerprint by default. */
+  private static CompletableFuture<TransactionResult<Boolean>> sellTicket(
+      AsyncSealstoreClient client, int seatNumber) {
+    return client.runTransaction(
+        OPTIONS,
+        transaction -> {
+          transaction.put(Key.of("seat", String.valueOf(seatNumber)), new byte[1]);
+          transaction.setStoredResult(new byte[] {(byte) seatNumber});
+          return CompletableFuture.completedFuture(true);
+        });
   }
 
   private static CompletableFuture<? extends TransactionResult<?>> sellSeat(
