@@ -238,9 +238,6 @@ class ReaderCatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-slow-optimistic-attempt-runs-twice.md",
-      withExceptions = AssertionFailedError.class)
   void commitsFirstOptimisticAttemptIfHoldExpiresAfterItsSnapshot() {
     sweeps.releaseMessages();
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));

@@ -29,6 +29,9 @@ final class Attempt implements Validation.Source {
   private long logId = LogIds.NONE;
   private long firstReadNanos;
 
+  /** When the served {@link #snapshot} arrived, which is not before it was selected. */
+  private long snapshotNanos;
+
   /** The versions that were taken from {@link LastCommit}, until a reader confirms them. */
   private List<Condition> reusedVersions = List.of();
 
@@ -86,8 +89,8 @@ final class Attempt implements Validation.Source {
 
   /**
    * Returns whether a read has returned a new one of the {@link OverdueRecords}, unless its delete
-   * makes this attempt's commit conflict anyway. Before the first barrier any overdue record may be
-   * one, but a result without writes is validated.
+   * makes this attempt's commit conflict anyway. Before the first barrier, a record that was
+   * overdue at this attempt's snapshot counts as one, but a result without writes is validated.
    */
   boolean needsRetryAfterExpiry(boolean isCommit) {
     return isCommit
@@ -103,9 +106,11 @@ final class Attempt implements Validation.Source {
     if (overdueMillis == 0) {
       return false;
     }
-    hasOverdueRecordBeforeBarrier |= !transaction.getSnapshotPolicy().isFreshEnough();
     OverdueRecords records = transaction.getSnapshotPolicy().getOverdueRecords();
     long nowNanos = transaction.getSession().dispatcher.getRecentNanos();
+    hasOverdueRecordBeforeBarrier |=
+        !transaction.getSnapshotPolicy().isFreshEnough()
+            && OverdueRecords.wasOverdueAt(snapshotNanos, expiryMillis, overdueMillis, nowNanos);
     if (records == null
         || !records.wasOverdueAtBarrier(version, expiryMillis, overdueMillis, nowNanos)) {
       return false;
@@ -296,6 +301,7 @@ final class Attempt implements Validation.Source {
       firstReadNanos = transaction.getSession().dispatcher.getRecentNanos();
     }
     snapshot = servedSnapshot;
+    snapshotNanos = transaction.getSession().dispatcher.getRecentNanos();
     logId = transaction.getSession().environment.getLogId();
     transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot);
   }

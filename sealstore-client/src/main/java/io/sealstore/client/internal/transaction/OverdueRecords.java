@@ -24,9 +24,15 @@ final class OverdueRecords {
 
   /** {@code overdueMillis} is of {@code nowNanos}. */
   boolean wasOverdueAtBarrier(long version, long expiryMillis, long overdueMillis, long nowNanos) {
+    return version <= barrierSnapshot
+        && wasOverdueAt(barrierNanos, expiryMillis, overdueMillis, nowNanos);
+  }
+
+  /** {@code overdueMillis} is of {@code nowNanos}. */
+  static boolean wasOverdueAt(
+      long timeNanos, long expiryMillis, long overdueMillis, long nowNanos) {
     return expiryMillis != Mutation.NO_EXPIRY
-        && version <= barrierSnapshot
-        && expiryMillis <= overdueMillis - NANOSECONDS.toMillis(nowNanos - barrierNanos);
+        && expiryMillis <= overdueMillis - NANOSECONDS.toMillis(nowNanos - timeNanos);
   }
 
   /** Returns whether the record {@code key} is new among these. */
