@@ -137,13 +137,16 @@ class Committer:
                 if not is_restored and any(commits[open_id].log_id != log_id for open_id in open_ids):
                     raise NotAppliedError("conflict", "the cluster was created anew, and a restore may still bring the key")
             # A key that is absent within its lifetime was never written, or was deleted on purpose.
-            if reply is not None or not any(
+            if not any(
                 commit.has_lifetime_passed(commit.start_time, time.monotonic())
                 for commit in map(commits.__getitem__, open_ids)
             ):
                 return reply
+            # After the key's expiry, its record may be that of a later request.
             if committed_reply is not None:
                 return committed_reply
+            if reply is not None:
+                return reply
             detail = "its idempotency key may have expired"
         except NotAppliedError as error:
             # The key may have been deleted on purpose, which would make this call a new request.

@@ -490,7 +490,6 @@ class ClientTest(unittest.TestCase):
                 client.run_transaction(self.sell_seat, idempotency_key=key, timeout_seconds=86400)
             self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
 
-    @unittest.expectedFailure  # repeat-returns-result-of-later-request
     def test_returns_own_result_although_request_without_fingerprint_has_reused_its_expired_key(self):
         def sell_ticket(tx, ticket):
             tx.put(self.create_key(ticket), "sold")

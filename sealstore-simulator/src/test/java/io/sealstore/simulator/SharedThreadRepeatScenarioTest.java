@@ -94,9 +94,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-repeat-returns-result-of-later-request.md",
-      withExceptions = AssertionFailedError.class)
   void returnsOwnResultAlthoughRequestWithoutFingerprintHasReusedItsExpiredKey() {
     awaitUnknownId(sellTicket(first, 17));
     cluster.runFor(Duration.ofSeconds(3));

@@ -149,7 +149,8 @@ final class Repeat<T extends @Nullable Object> {
         duplicate.handle((value, failure) -> {
           if (failure == null) {
             recordAnswer();
-            result.complete(value);
+            // After the key's expiry, its record may be that of a later request.
+            result.complete(knownDuplicate != null && mayKeyHaveExpired() ? knownDuplicate : value);
           } else if (failure instanceof NotAppliedException refusal
               && refusal.getReason() == NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED) {
             handleAbsentKey(() -> result.completeExceptionally(failure));
@@ -163,10 +164,9 @@ final class Repeat<T extends @Nullable Object> {
 
   /** The key has no record of this request, but may have that of another. */
   private void handleAbsentKey(Runnable onNewRequest) {
-    long nowNanos = session.environment.getNanoTime();
     if (mayAwaitRestore()) {
       reportUnknownKey("the cluster was created anew, and a restore may still bring its key");
-    } else if (commits.stream().noneMatch(commit -> commit.mayHaveExpired(nowNanos))) {
+    } else if (!mayKeyHaveExpired()) {
       recordAnswer();
       onNewRequest.run();
     } else if (knownDuplicate != null) {
@@ -175,6 +175,11 @@ final class Repeat<T extends @Nullable Object> {
     } else {
       reportUnknownKey("its idempotency key may have expired");
     }
+  }
+
+  private boolean mayKeyHaveExpired() {
+    long nowNanos = session.environment.getNanoTime();
+    return commits.stream().anyMatch(commit -> commit.mayHaveExpired(nowNanos));
   }
 
   /** The read of the key has advanced the known position, and fails within a restore. */
