@@ -23,6 +23,9 @@ The client now starts its next commit after at most 200 ms, and the waiting ones
 A node of `InterruptedRestoreTest` once failed with "Address already in use". `PortRanges` keeps the tests of one JVM apart, but the demo is another process and selects any ports that are free at that moment,
 including those of a cluster that is about to start. Its test therefore runs alone, as `DemoTest`. Whether it took the port that time is unknown: tests of other checkouts ran on the machine too, and those can still collide.
 
+`StatusPageTest` once waited in vain for ChromeDriver, which had exited with "IPv4 port not available". Given port 0, it binds one ephemeral number for both IP versions, and an IPv4 socket had it.
+The driver now gets its port from `PortRanges`.
+
 ## The device checks
 
 At a load average of 150, two of the six cases of `DeviceFaultTest` failed once. `device-damage-check` exceeded 300 s. In `power-loss-check` no node listened, probably because the

@@ -22,8 +22,9 @@ final class Browser implements AutoCloseable {
 
   Browser(Path directory) throws IOException, InterruptedException {
     Path logFile = directory.resolve("chromedriver.log");
+    // With port 0, the driver selects a free IPv6 port and exits if IPv4 uses that number.
     driver =
-        new ProcessBuilder("chromedriver", "--port=0")
+        new ProcessBuilder("chromedriver", "--port=" + PortRanges.reserveRange())
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();
