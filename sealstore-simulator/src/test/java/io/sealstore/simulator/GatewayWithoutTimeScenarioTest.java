@@ -1,0 +1,93 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A hold becomes overdue while all gateways are paused. */
+class GatewayWithoutTimeScenarioTest {
+  private static final Key HOLD = Key.of("hold", "1");
+  private static final Key SEAT = Key.of("seat", "1");
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
+
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+
+  @Test
+  @ExpectedToFail("journal/bug-gateway-without-time-returns-overdue-hold.md")
+  void returnsNoOverdueHoldFromLaterRead() {
+    MessageRule deletes = expireHoldDuringPause();
+
+    var read = client.runReadOnly(view -> view.get(SEAT).thenCompose(_ -> view.get(HOLD)));
+    cluster.runFor(Duration.ofMillis(500));
+    deletes.releaseMessages();
+
+    assertThat(cluster.waitForResult(read).value()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-gateway-without-time-returns-overdue-hold.md")
+  void returnsNoOverdueHoldFromReadOfTwoShards() {
+    MessageRule deletes = expireHoldDuringPause();
+    List<Key> keys =
+        IntStream.rangeClosed(1, 12).mapToObj(id -> Key.of("hold", Integer.toString(id))).toList();
+
+    var read = client.runReadOnly(view -> view.getAll(keys));
+    cluster.runFor(Duration.ofMillis(500));
+    deletes.releaseMessages();
+
+    assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
+  }
+
+  /** Returns the rule that holds the readers' deletes, so that a snapshot can precede them. */
+  private MessageRule expireHoldDuringPause() {
+    Set<String> gatewayIds = new TreeSet<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.message() instanceof CommitRequest && gatewayIds.isEmpty()) {
+            gatewayIds.add(sent.receiverId());
+          }
+        });
+    cluster.waitForResult(
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1))));
+    // The reads use the gateway that gets no clock readings, and the deletes use the other.
+    cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            (sent.message() instanceof ClockRequest && gatewayIds.contains(sent.senderId()))
+                || (sent.message() instanceof CommitRequest
+                    && gatewayIds.contains(sent.receiverId()))
+                || (sent.message() instanceof ReadRequest
+                    && sent.receiverId().startsWith("gateway")
+                    && !gatewayIds.contains(sent.receiverId())));
+    MessageRule deletes = cluster.holdMessages(CommitRequest.class);
+    cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::pause);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::resume);
+    return deletes;
+  }
+}
