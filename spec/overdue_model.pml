@@ -1,7 +1,8 @@
 /*
  * Rule 13: one call reads two holds of one partition, whose reader can be behind and whose deletes
  * can be late. No result may contain a hold that existed and was overdue when the call began. Each
- * hold is written once, before it is overdue. The gateway and the reader know the time.
+ * hold is written once, before it is overdue. The reader knows the time. The gateway's bounds can
+ * be outdated, and its wall clock is right.
  */
 #include "promises.pml"
 #include "choice.pml"
@@ -30,6 +31,13 @@ bool hasOverdueRecord;
 #define awaitedHolds overdueHolds
 #endif
 #define WITHHOLDS(holds) (hasOverdueRecord && (readerHolds & awaitedHolds & (holds)) != 0)
+
+/* ClusterClock.estimatePassedMillis */
+#ifdef MUTANT_RULE_13_GATEWAY_USES_OUTDATED_BOUNDS
+byte gatewayOverdueHolds; /* those of its last bounded round */
+#else
+#define gatewayOverdueHolds overdueHolds
+#endif
 
 byte reportPosition; /* of the reader's last report to the gateway */
 
@@ -71,6 +79,9 @@ active proctype cluster() {
   ANY(HOLD_COUNT, delete_hold)
   STEP(apply_entry())
   STEP(reportPosition = appliedPosition)
+#ifdef MUTANT_RULE_13_GATEWAY_USES_OUTDATED_BOUNDS
+  STEP(gatewayOverdueHolds = overdueHolds)
+#endif
   od
 }
 
@@ -104,7 +115,7 @@ inline read_two_shards() {
   read_at_snapshot(writtenHolds);
 #ifndef MUTANT_RULE_13_SPLIT_READ_NOT_REPEATED
   if
-  :: reply & overdueHolds ->
+  :: reply & gatewayOverdueHolds ->
     pass_barrier();
     read_at_snapshot(writtenHolds)
   :: else
@@ -115,7 +126,7 @@ inline read_two_shards() {
 
 /* A read of another shard has fixed the snapshot. OverdueRecords allows one repeat for each hold. */
 inline read_later() {
-  d_step { pass_barrier(); repeatableHolds = overdueHolds }
+  d_step { pass_barrier(); repeatableHolds = gatewayOverdueHolds }
   do
   :: read_at_snapshot(writtenHolds);
     if
@@ -136,7 +147,7 @@ inline read_later() {
 
 /* ExpiryValidation. A failed validation fails the read. */
 inline read_later_in_last_attempt() {
-  d_step { pass_barrier(); repeatableHolds = overdueHolds }
+  d_step { pass_barrier(); repeatableHolds = gatewayOverdueHolds }
   read_at_snapshot(writtenHolds);
 #ifndef MUTANT_RULE_13_LAST_ATTEMPT_NOT_VALIDATED
   pass_barrier();
@@ -152,7 +163,7 @@ inline read_with_conflict() {
   read_at_snapshot(writtenHolds);
   if
 #ifndef MUTANT_RULE_13_CONFLICT_REPLY_NOT_CHECKED
-  :: reply & overdueHolds -> read_two_shards()
+  :: reply & gatewayOverdueHolds -> read_two_shards()
 #endif
   :: else -> return_holds(reply)
   fi
@@ -183,7 +194,7 @@ inline compare_two_shards() {
   pass_barrier();
   read_at_snapshot(TRACKED_IN_RANGE(holdsAt[snapshot]));
   if
-  :: FIRST_OF(reply) & overdueHolds ->
+  :: FIRST_OF(reply) & gatewayOverdueHolds ->
     earlierReply = reply;
     hasRepeated = true;
     pass_barrier();

@@ -19,7 +19,6 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hold becomes overdue while all gateways are paused. */
 class GatewayWithoutTimeScenarioTest {
@@ -34,7 +33,6 @@ class GatewayWithoutTimeScenarioTest {
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
 
   @Test
-  @ExpectedToFail("journal/bug-gateway-without-time-returns-overdue-hold.md")
   void returnsNoOverdueHoldFromLaterRead() {
     MessageRule deletes = expireHoldDuringPause();
 
@@ -46,7 +44,6 @@ class GatewayWithoutTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-gateway-without-time-returns-overdue-hold.md")
   void returnsNoOverdueHoldFromReadOfTwoShards() {
     MessageRule deletes = expireHoldDuringPause();
     List<Key> keys =

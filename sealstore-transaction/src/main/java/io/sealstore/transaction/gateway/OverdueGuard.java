@@ -290,7 +290,7 @@ final class OverdueGuard {
   }
 
   private long getOverdueMillis() {
-    return clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+    return clock.estimatePassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
   }
 
   static boolean isExpiry(TransactionRecord record) {

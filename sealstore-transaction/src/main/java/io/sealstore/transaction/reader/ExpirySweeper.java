@@ -137,8 +137,7 @@ final class ExpirySweeper {
       return overdueMillis;
     }
     return Math.max(
-        overdueMillis,
-        environment.getWallClockMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS));
+        overdueMillis, clock.estimatePassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS));
   }
 
   /**

@@ -58,6 +58,9 @@ public final class ClusterClock {
   private @Nullable TimeBounds bounds;
   private @Nullable TimeBounds decidedBounds;
 
+  /** The local wall clock at the last update of {@link #bounds}. */
+  private long boundsWallClockMillis;
+
   /** The start of the last round that most sources have answered, whether or not they agreed. */
   private long majorityStartNanos = Long.MIN_VALUE;
 
@@ -143,6 +146,19 @@ public final class ClusterClock {
   /** Returns a time that had passed in the last bounded round, or 0. No local clock affects it. */
   public long getPassedMillis() {
     return bounds == null ? 0 : bounds.passedMillis();
+  }
+
+  /**
+   * Returns {@link #getPassedMillis}, but at least the local wall clock if either local clock shows
+   * that the bounds are outdated. It can be wrong, so it may delay requests, but delete nothing.
+   */
+  public long estimatePassedMillis() {
+    long wallClockMillis = environment.getWallClockMillis();
+    boolean hasRecentBounds =
+        bounds != null
+            && environment.getNanoTime() - bounds.startNanos() <= Timing.MAX_LAG_NANOS
+            && wallClockMillis - boundsWallClockMillis <= MAX_DIVERGENCE_MILLIS;
+    return hasRecentBounds ? getPassedMillis() : Math.max(getPassedMillis(), wallClockMillis);
   }
 
   /**
@@ -354,6 +370,7 @@ public final class ClusterClock {
   private void updateBounds(ClockRound round, TimeBounds newBounds) {
     if (round.number >= boundedRoundNumber) {
       bounds = newBounds;
+      boundsWallClockMillis = checkWallClockMillis;
       unboundedTickCount = 0;
       boundedRoundNumber = round.number;
       onBounds.run();
