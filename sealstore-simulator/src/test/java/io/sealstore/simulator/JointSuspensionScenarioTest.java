@@ -109,6 +109,25 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-former-clock-error-hides-suspension.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveIfClockOfLayoutServerWasCorrectedDuringSuspension() {
+    Host correctedHost = cluster.getNetwork().getHost("node-0");
+    cluster.getNode("node-2").start();
+    correctedHost.setWallClockError(Duration.ofMinutes(1));
+    cluster.runFor(Duration.ofSeconds(10));
+    killLayoutServer();
+    cluster.getNode("node-0").kill();
+    correctedHost.setWallClockError(Duration.ZERO);
+    suspendHosts(SUSPENSION);
+    cluster.getNode("node-0").start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
   void keepsTimeToLiveIfLayoutServerWasPausedDuringSuspension() {
     var process = requireNonNull(cluster.getNetwork().getHost("node-0").findProcess());
     process.pause();

@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -7,16 +8,21 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The readers follow the log, but get no clock readings, so they delete nothing. */
 class ReaderWithoutTimeScenarioTest {
+  private static final Duration INTERRUPTION = Duration.ofSeconds(5);
   private static final Key OVERDUE_HOLD = Key.of("hold", "1");
   private static final Key VALID_HOLD = Key.of("hold", "2");
 
@@ -53,6 +59,61 @@ class ReaderWithoutTimeScenarioTest {
     clockRequests.dropMessages();
 
     assertThat(cluster.waitForResult(overdueRead).value()).isEmpty();
+  }
+
+  @Test
+  void withholdsOverdueHoldInFirstSecondAfterPause() {
+    MessageRule clockRequests = interruptReaders(SimulatedProcess::pause, Duration.ZERO);
+
+    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-paused-reader-without-time-serves-overdue-holds.md",
+      withExceptions = AssertionError.class)
+  void withholdsOverdueHoldOverOneSecondAfterPause() {
+    MessageRule clockRequests = interruptReaders(SimulatedProcess::pause, Duration.ZERO);
+
+    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(1800));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-suspended-reader-returns-overdue-hold.md",
+      withExceptions = AssertionError.class)
+  void withholdsOverdueHoldAfterSuspension() {
+    MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
+
+    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
+  }
+
+  /** Interrupts the readers until a hold is overdue. Returns the rule that withholds their time. */
+  private MessageRule interruptReaders(Consumer<SimulatedProcess> fault, Duration wallClockError) {
+    cluster.waitForResult(
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> writes.put(OVERDUE_HOLD, new byte[1], Duration.ofSeconds(1))));
+    MessageRule clockRequests = holdClockRequestsOfReaders();
+    cluster.runFor(Duration.ofMillis(150));
+    var hosts = readerIds.stream().map(cluster.getNetwork()::getHost).toList();
+    hosts.forEach(host -> fault.accept(requireNonNull(host.findProcess())));
+    cluster.runFor(INTERRUPTION);
+    for (Host host : hosts) {
+      host.setWallClockError(wallClockError);
+      requireNonNull(host.findProcess()).resume();
+    }
+    return clockRequests;
+  }
+
+  /** The read starts {@code clockDelay} before the readers can get the time again. */
+  private void checkReadOfOverdueHold(MessageRule clockRequests, Duration clockDelay) {
+    var read = client.runReadOnly(view -> view.get(OVERDUE_HOLD));
+    cluster.runFor(clockDelay);
+    clockRequests.dropMessages();
+
+    assertThat(cluster.waitForResult(read).value()).isEmpty();
   }
 
   private MessageRule holdClockRequestsOfReaders() {

@@ -1,0 +1,60 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.ReaderMessage.ClockReply;
+import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
+import io.sealstore.server.NodeSettings;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The clock replies of one layout server of three are 1.2 s late. */
+class ClockRoundRateScenarioTest {
+  private static final ClusterSpec SPEC =
+      ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT);
+
+  @AutoClose private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, SPEC);
+
+  private int requestCount;
+
+  @Test
+  void keepsRequestRateIfDelayedClockIsCorrect() {
+    checkRequestRate(Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-wrong-clock-restarts-rounds.md",
+      withExceptions = AssertionError.class)
+  void keepsRequestRateIfDelayedClockIsAhead() {
+    checkRequestRate(Duration.ofMinutes(1));
+  }
+
+  private void checkRequestRate(Duration wallClockError) {
+    String nodeId = SPEC.topology().getNodes(Role.LAYOUT).getLast().id();
+    var network = cluster.getNetwork();
+    network.observeSends(sent -> requestCount += sent.message() instanceof ClockRequest ? 1 : 0);
+    network
+        .holdMessages(
+            sent -> sent.message() instanceof ClockReply && sent.senderId().equals(nodeId))
+        .setDelay(Duration.ofMillis(1200).toNanos());
+    int baselineCount = measureRequestCount();
+
+    network.getHost(nodeId).setWallClockError(wallClockError);
+    cluster.getNode(nodeId).pause();
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNode(nodeId).resume();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(measureRequestCount()).isLessThan(2 * baselineCount);
+  }
+
+  private int measureRequestCount() {
+    requestCount = 0;
+    cluster.runFor(Duration.ofSeconds(5));
+    return requestCount;
+  }
+}
