@@ -11,5 +11,6 @@
 The error for a truncated `authority.pem` named no remedy, and now has that of a missing one.
 
 **Cost.** None. The commands work offline, so they cannot detect files that are all outdated together, or an outdated directory without a key.
+That is open as `add-authority-accepts-outdated-directory`, and `addsNoAuthorityToOutdatedDirectoryWithoutSigningKey` is expected to fail.
 
 **Tests.** `requestsTrustFileOfNodeForOutdatedDirectory` and `addsNoAuthorityToEmptiedDirectory` in `CredentialIssuerTest`. The first replaces a test that asserted the harmful remedy.

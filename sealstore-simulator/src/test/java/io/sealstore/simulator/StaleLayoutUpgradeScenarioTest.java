@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** At an upgrade, f+1 servers each confirm two layouts that share no server's disk. */
@@ -83,9 +85,10 @@ class StaleLayoutUpgradeScenarioTest {
     assertThat(hasOpenedDisk(cluster.getNode("layout-3"))).isTrue();
   }
 
-  @Test
-  void servesAfterStaleServersOfFullGroupAreEmptied() throws IOException {
-    startStaleServersFirst(/* restartsReplicas= */ true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesAfterStaleServersOfFullGroupAreEmptied(boolean restartsReplicas) throws IOException {
+    startStaleServersFirst(restartsReplicas);
     cluster.getNodes().forEach(SimulatedNode::kill);
 
     STALE_SERVER_IDS.forEach(

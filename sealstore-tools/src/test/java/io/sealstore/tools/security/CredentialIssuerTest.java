@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator fetches the offline copy of the authority from before its replacement. */
 class CredentialIssuerTest {
@@ -93,6 +94,15 @@ class CredentialIssuerTest {
 
     Files.writeString(trustFile, nodeAuthorities);
     assertThat(issuer.addAuthority()).content().startsWith(nodeAuthorities.strip());
+  }
+
+  @Test
+  @ExpectedToFail("add-authority-accepts-outdated-directory: the command asks no node")
+  void addsNoAuthorityToOutdatedDirectoryWithoutSigningKey() throws IOException {
+    Files.writeString(directory.resolve("credentials/ca.crt"), earlierTrustedAuthorities);
+    Files.delete(directory.resolve("authority.pem"));
+
+    assertThatIllegalArgumentException().isThrownBy(issuer::addAuthority);
   }
 
   @Test
