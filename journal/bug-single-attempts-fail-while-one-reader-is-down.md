@@ -5,10 +5,9 @@
 **Symptom.** The first of a shard's two readers was down, and about 25 holds per second expired in a partition. Calls that read a seat and then scanned the holds failed with `SNAPSHOT_TOO_OLD`:
 43 of 292 `beginTransaction`s, 44 of 332 `runReadOnly` with one attempt, and 19 of 298 with two.
 
-**Cause,** by reading. The second reader deletes a record 1 s after its expiry, which is also when it becomes overdue. So every hold is overdue for a moment, and a last attempt that meets it fails.
+**Cause.** The second reader deletes a record 1 s after its expiry, which is also when it becomes overdue. So every hold is overdue for a moment, and a last attempt that meets it fails.
 
 **Open,** and not attempted. The second reader could start after 0.5 s. It would then compete with the first whenever a commit takes that long, which needs a test under load.
 A margin in the client would return holds that are over 1 s late.
 
-**No test.** Three simulator scenarios did not show it, so the cause is unconfirmed. Each killed a reader, let 50 holds per second expire, and ran `runReadOnly` with one attempt:
-sequentially with prompt deletes, sequentially with deletes of 100 ms, and concurrently with those.
+**Test.** `SecondSweeperScenarioTest`. Three earlier scenarios did not show it. This one restarts the second reader, so that its rounds of clock readings no longer coincide with the gateways'.
