@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -384,6 +385,31 @@ class BackupSeriesTest {
       target.runSubcommand("restore", "--from", series, "--position", position).assertSuccess();
       target.runSubcommand("get", "seat", "a").assertSuccess();
     }
+  }
+
+  @Test
+  @ExpectedToFail("refused-backup-deletes-generations")
+  void deletesNoGenerationOfOtherCluster() throws Exception {
+    createTwoGenerations();
+    changeIdentity(getGeneration(2), "-other", /* fingerprintDelta= */ 0);
+
+    source
+        .runSubcommand("backup", "--to", series, "--continuous", "--retention", 0)
+        .assertFailure("another log");
+
+    assertThat(getGeneration(1)).exists();
+  }
+
+  @Test
+  @ExpectedToFail("unreadable-manifest-blocks-series")
+  void verifiesGenerationAfterUnreadableManifest() throws Exception {
+    createTwoGenerations();
+    String expectedRange = "lastPosition=" + readNewestManifest().getLastPosition();
+    Path manifestFile = getGeneration(1).resolve("manifest");
+    Files.delete(manifestFile);
+    Files.createDirectory(manifestFile);
+
+    runCommand("verify-backup", "--from", series).assertFailure(expectedRange);
   }
 
   private void assertBackupRefusesSource() throws Exception {
