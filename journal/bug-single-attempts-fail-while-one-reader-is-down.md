@@ -7,7 +7,7 @@
 
 **Cause.** The second reader deletes a record 1 s after its expiry, which is also when it becomes overdue. So every hold is overdue for a moment, and a last attempt that meets it fails.
 
-**Open,** and not attempted. The second reader could start after 0.5 s. It would then compete with the first whenever a commit takes that long, which needs a test under load.
+**Open.** Halving the delay between replicas passed the test below, but failed `AwaitedExpiryScenarioTest`, which was not traced, so it was not merged. The second reader would also compete with the first whenever a commit takes that long, which needs a test under load.
 A margin in the client would return holds that are over 1 s late.
 
 **Test.** `SecondSweeperScenarioTest`. Three earlier scenarios did not show it. This one restarts the second reader, so that its rounds of clock readings no longer coincide with the gateways'.
