@@ -20,6 +20,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.transaction.Mutation;
@@ -156,6 +157,19 @@ class ReaderCatchUpScenarioTest {
     }
     AsyncTransaction repeat = client.beginTransaction(TransactionOptions.DEFAULT);
     assertThat(cluster.waitForResult(readHoldAfterTicket(repeat, isScanned))).isFalse();
+  }
+
+  @Test
+  void returnsNoOverdueHoldFromPromptReply() {
+    assertThat(scanHoldWithReplyDelay(Duration.ofMillis(100))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "delayed-reply-hides-overdue-hold",
+      withExceptions = AssertionFailedError.class)
+  void returnsNoOverdueHoldFromDelayedReply() {
+    assertThat(scanHoldWithReplyDelay(Duration.ofMillis(1600))).isFalse();
   }
 
   @Test
@@ -499,6 +513,23 @@ class ReaderCatchUpScenarioTest {
                     Duration.ofMillis(20L * index + 1))));
     sweeps.setDelay(deleteDelay.toNanos());
     cluster.runFor(Duration.ofSeconds(4));
+  }
+
+  /** The call starts 2 s after the hold's expiry. */
+  private boolean scanHoldWithReplyDelay(Duration delay) {
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    cluster.runFor(Duration.ofSeconds(3));
+    MessageRule replies =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof ScanReply && sent.senderId().startsWith("gateway"));
+    var read = client.runReadOnly(view -> readHoldAfterTicket(view, /* isScanned= */ true));
+    cluster.runFor(Duration.ofMillis(100));
+    sweeps.releaseMessages();
+    cluster.runFor(delay);
+    replies.releaseMessages();
+    return cluster.waitForResult(read).value();
   }
 
   private void commitOverdueHold() {

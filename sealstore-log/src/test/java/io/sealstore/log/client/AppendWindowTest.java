@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lifetime of a rate that was measured on a saturated path. */
 class AppendWindowTest {
@@ -32,6 +33,29 @@ class AppendWindowTest {
     window.recordSend(ENTRY_BYTES, EXPIRY_NANOS);
 
     assertThat(window.estimateDrainNanos(ENTRY_BYTES, EXPIRY_NANOS)).isZero();
+  }
+
+  @Test
+  void detectsSaturationAfterFastSmallAppend() {
+    assertThat(estimateDrainNanosAfterSmallAppend(/* latencyNanos= */ 1_000_000)).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("pause-inflates-base-latency")
+  void detectsSaturationAfterPauseDuringSmallAppend() {
+    assertThat(estimateDrainNanosAfterSmallAppend(SECONDS.toNanos(4))).isPositive();
+  }
+
+  /** A small append of {@code latencyNanos} precedes a slow one that fills a new window. */
+  private static long estimateDrainNanosAfterSmallAppend(long latencyNanos) {
+    var newWindow = new AppendWindow();
+    newWindow.recordSend(100, /* nowNanos= */ 0);
+    newWindow.recordCompletion(100, 100, /* sendNanos= */ 0, /* grantNanos= */ 0, latencyNanos);
+    long sendNanos = SECONDS.toNanos(7);
+    long nowNanos = sendNanos + COMPLETION_NANOS;
+    newWindow.recordSend(ENTRY_BYTES, sendNanos);
+    newWindow.recordCompletion(ENTRY_BYTES, ENTRY_BYTES, sendNanos, sendNanos, nowNanos);
+    return newWindow.estimateDrainNanos(ENTRY_BYTES, nowNanos);
   }
 
   @Test
