@@ -25,6 +25,9 @@
 #ifndef TOLERATED_ERROR
 #define TOLERATED_ERROR 0
 #endif
+#ifndef KNOWN_ERROR /* of the running server's clock, from a round in which all servers replied */
+#define KNOWN_ERROR 0
+#endif
 #ifdef WITH_SHORT_SUSPENSION
 #define SUSPENSION MAX_DIVERGENCE
 #else
@@ -36,7 +39,7 @@ hidden byte jump_delays_no_expiry;  /* one clock's jump is not taken for a suspe
 
 byte trueTime;
 byte localTime; /* the clocks of the suspended hosts */
-byte runningError;
+byte runningError = KNOWN_ERROR;
 #define runningClock (trueTime + runningError) /* never behind localTime */
 
 bool hasDecidedBounds = true; /* their continuation is localTime */
@@ -102,11 +105,20 @@ inline finish_round_without_running_server() {
 #define KEEPS_BASELINE(runTime) (EXCESS(runTime) > 0 && EXCESS(runTime) <= MAX_DIVERGENCE)
 #endif
 
+/* ClusterClock.isMemberAhead */
+#define EXCEEDS(time, otherTime) ((time) > (otherTime) + MAX_DIVERGENCE)
+#ifdef MUTANT_RULE_13_FORMER_ERROR_HIDES_SUSPENSION
+#define IS_MEMBER_AHEAD EXCEEDS(runningClock, localTime + KNOWN_ERROR)
+#else
+#define HAS_ERROR_CHANGED (EXCEEDS(runningClock, localTime + KNOWN_ERROR) || EXCEEDS(localTime + KNOWN_ERROR, runningClock))
+#define IS_MEMBER_AHEAD (EXCEEDS(runningClock, localTime) && HAS_ERROR_CHANGED)
+#endif
+
 /* SuspensionDetector.checkReply */
 inline detect_suspension(runTime) {
   hasJumpedAtRestart = hasJumpedAtRestart || (runTime < lastReplyRunTime && runningError == JUMP);
 #ifndef MUTANT_RULE_13_RESTART_HIDES_SUSPENSION
-  hasDecidedBounds = hasDecidedBounds && !(runTime < lastReplyRunTime && runningClock > localTime + MAX_DIVERGENCE);
+  hasDecidedBounds = hasDecidedBounds && !(runTime < lastReplyRunTime && IS_MEMBER_AHEAD);
 #endif
 #ifndef MUTANT_RULE_13_SUSPENSION_NOT_DETECTED
   hasDecidedBounds = hasDecidedBounds && EXCESS(runTime) <= MAX_DIVERGENCE;

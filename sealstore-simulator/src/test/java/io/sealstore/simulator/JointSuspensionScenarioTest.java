@@ -109,9 +109,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-former-clock-error-hides-suspension.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveIfClockOfLayoutServerWasCorrectedDuringSuspension() {
     Host correctedHost = cluster.getNetwork().getHost("node-0");
     cluster.getNode("node-2").start();

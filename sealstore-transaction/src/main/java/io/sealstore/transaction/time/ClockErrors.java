@@ -24,10 +24,7 @@ final class ClockErrors {
    */
   void recordReading(
       String nodeId, long wallClockMillis, long startNanos, long nowNanos, TimeBounds bounds) {
-    long earliestMillis = bounds.computeEarliestMillis(startNanos);
-    long latestMillis = Math.max(earliestMillis, bounds.computeLatestMillis(nowNanos));
-    long measuredMillis =
-        wallClockMillis - Math.clamp(wallClockMillis, earliestMillis, latestMillis);
+    long measuredMillis = bounds.computeErrorMillis(wallClockMillis, startNanos, nowNanos);
     long knownMillis = getErrorMillis(nodeId);
     // After a suspension, every clock seems further ahead of an earlier round's continuation.
     boolean isOwnRound = bounds.startNanos() == startNanos;

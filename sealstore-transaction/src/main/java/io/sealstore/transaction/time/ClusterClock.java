@@ -274,15 +274,26 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns whether a member's clock is ahead of the decided bounds by more than its known error.
-   * If the stand-ins are a majority, no later round could overrule one wrong member.
+   * Returns whether a member's clock is ahead of the decided bounds, and not by its known error,
+   * which may have been corrected since. If the stand-ins are a majority, no later round could
+   * overrule one wrong member.
    */
   private boolean isMemberAhead(ClockReply reply) {
-    long timeMillis = reply.wallClockMillis() - Math.max(0, errors.getErrorMillis(reply.nodeId()));
-    return decidedBounds != null
-        && timeMillis > decidedBounds.computeLatestMillis(checkNanos) + MAX_DIVERGENCE_MILLIS
-        && sources.memberIds().contains(reply.nodeId())
-        && !sources.hasStandInMajority();
+    if (decidedBounds == null
+        || !sources.memberIds().contains(reply.nodeId())
+        || sources.hasStandInMajority()) {
+      return false;
+    }
+    long errorMillis =
+        decidedBounds.computeErrorMillis(
+            reply.wallClockMillis(), reply.request().sendNanos(), checkNanos);
+    long correctedErrorMillis =
+        decidedBounds.computeErrorMillis(
+            reply.wallClockMillis() - errors.getErrorMillis(reply.nodeId()),
+            reply.request().sendNanos(),
+            checkNanos);
+    return errorMillis > MAX_DIVERGENCE_MILLIS
+        && Math.abs(correctedErrorMillis) > MAX_DIVERGENCE_MILLIS;
   }
 
   /** Over a longer time, a jump or the drift of the monotonic clock could pass for an error. */

@@ -34,6 +34,16 @@ record TimeBounds(long passedMillis, long endNanos, long unpassedMillis, long st
     return unpassedMillis + NANOSECONDS.toMillis(nowNanos - startNanos) + 1;
   }
 
+  /**
+   * Returns by how much {@code wallClockMillis}, read between the two nanos, is ahead of the
+   * continuation of these bounds. The result is negative if it is behind.
+   */
+  long computeErrorMillis(long wallClockMillis, long sendNanos, long nowNanos) {
+    long earliestMillis = computeEarliestMillis(sendNanos);
+    long latestMillis = Math.max(earliestMillis, computeLatestMillis(nowNanos));
+    return wallClockMillis - Math.clamp(wallClockMillis, earliestMillis, latestMillis);
+  }
+
   /** Returns the difference between the clocks that the duration of the round does not explain. */
   long computeSpreadMillis() {
     return unpassedMillis - passedMillis - NANOSECONDS.toMillis(endNanos - startNanos);
