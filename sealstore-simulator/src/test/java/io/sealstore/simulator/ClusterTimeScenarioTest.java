@@ -322,6 +322,21 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bug-joint-suspension-undetected.md")
+  void keepsTimeToLiveIfOnlyLayoutServerWasDownDuringJointSuspension() {
+    startClusterAtToleranceZero(/* gatewayDomain= */ "host-3");
+    cluster.runFor(OUTAGE);
+    commitWithoutExpiry();
+    suspendGatewayAndReader(() -> cluster.getNode("log").kill());
+    cluster.getNode("log").start();
+    cluster.runFor(OUTAGE);
+
+    commitHold();
+    List.of("reader", "gateway").forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
+    assertExpiresOnTime();
+  }
+
+  @Test
   void keepsTimeToLiveAfterSuspensionOfOtherHostAtToleranceZero() {
     startClusterAtToleranceZero(/* gatewayDomain= */ "host-2");
     commitWithoutExpiry();

@@ -86,13 +86,37 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-joint-suspension-undetected.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveIfSuspensionIsUnderOneTenthOfSilence() {
+    suspendHosts(SUSPENSION);
+    dropRepliesOfRunningHost(SUSPENSION.multipliedBy(12));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
   void keepsTimeToLiveAfterRepeatedShortSuspensions() {
+    checkRepeatedSuspensions(/* interval= */ Duration.ofSeconds(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joint-suspension-undetected.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveAfterSuspensionsOfUnderOneTenthOfTime() {
+    checkRepeatedSuspensions(/* interval= */ Duration.ofSeconds(10));
+  }
+
+  private void checkRepeatedSuspensions(Duration interval) {
     Duration suspension = Duration.ofMillis(800);
     for (int count = 1; count <= 8; count++) {
       suspendHosts(suspension);
       Duration error = suspension.multipliedBy(-count);
       suspendedHosts.forEach(host -> host.setWallClockError(error));
-      cluster.runFor(Duration.ofSeconds(1));
+      cluster.runFor(interval);
     }
 
     checkTimeToLive(/* silence= */ Duration.ZERO);
@@ -110,9 +134,21 @@ class JointSuspensionScenarioTest {
 
   @Test
   void keepsTimeToLiveIfClockOfLayoutServerWasCorrectedDuringSuspension() {
+    checkCorrectionDuringSuspension(/* formerError= */ Duration.ofMinutes(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joint-suspension-undetected.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveIfCorrectedClockErrorEqualsSuspension() {
+    checkCorrectionDuringSuspension(/* formerError= */ SUSPENSION);
+  }
+
+  private void checkCorrectionDuringSuspension(Duration formerError) {
     Host correctedHost = cluster.getNetwork().getHost("node-0");
     cluster.getNode("node-2").start();
-    correctedHost.setWallClockError(Duration.ofMinutes(1));
+    correctedHost.setWallClockError(formerError);
     cluster.runFor(Duration.ofSeconds(10));
     killLayoutServer();
     cluster.getNode("node-0").kill();
@@ -126,9 +162,21 @@ class JointSuspensionScenarioTest {
 
   @Test
   void keepsTimeToLiveIfLayoutServerWasPausedDuringSuspension() {
+    checkPauseDuringSuspension(/* extraPause= */ Duration.ofSeconds(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joint-suspension-undetected.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveIfPauseOfLayoutServerEqualsSuspension() {
+    checkPauseDuringSuspension(/* extraPause= */ Duration.ZERO);
+  }
+
+  private void checkPauseDuringSuspension(Duration extraPause) {
     var process = requireNonNull(cluster.getNetwork().getHost("node-0").findProcess());
     process.pause();
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(extraPause);
     suspendHosts(SUSPENSION);
     process.resume();
     cluster.runFor(Duration.ofSeconds(10));
