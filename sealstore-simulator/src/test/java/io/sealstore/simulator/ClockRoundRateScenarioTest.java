@@ -9,7 +9,6 @@ import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The clock replies of one layout server of three are 1.2 s late. */
 class ClockRoundRateScenarioTest {
@@ -26,9 +25,6 @@ class ClockRoundRateScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-wrong-clock-restarts-rounds.md",
-      withExceptions = AssertionError.class)
   void keepsRequestRateIfDelayedClockIsAhead() {
     checkRequestRate(Duration.ofMinutes(1));
   }

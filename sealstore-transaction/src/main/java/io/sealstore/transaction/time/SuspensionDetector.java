@@ -27,6 +27,9 @@ final class SuspensionDetector {
   private final long minSuspensionMillis;
   private final Map<String, Replies> repliesByNodeId = new HashMap<>();
 
+  /** The last reply of each node whose wall clock has suggested a suspension, until it jumps. */
+  private final Map<String, ClockReply> reportedRepliesByNodeId = new HashMap<>();
+
   SuspensionDetector(long minSuspensionMillis) {
     this.minSuspensionMillis = minSuspensionMillis;
   }
@@ -42,11 +45,12 @@ final class SuspensionDetector {
     if (earlier != null && reply.request().sendNanos() <= earlier.last().request().sendNanos()) {
       return false;
     }
+    boolean isSuspect =
+        isClockAhead && (earlier == null || wasInterrupted(earlier.last(), reply, nowNanos));
     boolean isSuspension =
-        (earlier != null
-                && computeExcessMillis(earlier.baseline(), reply, nowNanos) > minSuspensionMillis)
-            || (isClockAhead
-                && (earlier == null || wasInterrupted(earlier.last(), reply, nowNanos)));
+        tryReportClock(reply, isSuspect)
+            || (earlier != null
+                && computeExcessMillis(earlier.baseline(), reply, nowNanos) > minSuspensionMillis);
     ClockReply baseline = reply;
     if (isSuspension) {
       repliesByNodeId.clear();
@@ -57,6 +61,26 @@ final class SuspensionDetector {
     }
     repliesByNodeId.put(reply.nodeId(), new Replies(baseline, reply));
     return isSuspension;
+  }
+
+  /**
+   * Returns {@code isSuspect}, unless the node's wall clock was reported and has advanced with its
+   * run time since. Each reply with a long round trip looks like the end of a pause.
+   */
+  private boolean tryReportClock(ClockReply reply, boolean isSuspect) {
+    ClockReply last = reportedRepliesByNodeId.remove(reply.nodeId());
+    boolean isReported = last != null && isWallClockContinuous(last, reply);
+    if (isReported || isSuspect) {
+      reportedRepliesByNodeId.put(reply.nodeId(), reply);
+    }
+    return isSuspect && !isReported;
+  }
+
+  private boolean isWallClockContinuous(ClockReply last, ClockReply reply) {
+    long wallClockMillis = reply.wallClockMillis() - last.wallClockMillis();
+    long runTimeMillis = reply.runTimeMillis() - last.runTimeMillis();
+    return !hasRestarted(last, reply)
+        && Math.abs(wallClockMillis - runTimeMillis) <= minSuspensionMillis;
   }
 
   /**
