@@ -29,6 +29,7 @@ The suspended nodes can reply before a connection to the running one is open aga
 **Cost.** A field in wire format 3. When most layout servers fall silent, commits with a time to live and expiry wait once for up to 0.5 s. After a joint suspension, expiry is late and commits have no time until the clocks are corrected.
 
 **What remains.** Until a running node has replied, nothing distinguishes the suspension from that node's failure, during which `expiresOnTimeWhileAllLayoutServersAreDown` requires service.
+Confirming only rounds that most layout servers have answered was attempted. It passed the expected-failure test below and failed that one, so it was reverted. A longer wait only moves the limit.
 The fix was tested in the simulator only. Its model later showed [further cases](bug-joint-suspension-undetected.md).
 
 **Tests.** `ClusterConfigTest.usesHostAsDefaultFailureDomainOfNodesWithoutDisk`. In `ClusterTimeScenarioTest`, `keepsTimeToLiveIfFastClockIsCorrectedDuringSuspension` and those on a `JointSuspension`.

@@ -8,9 +8,9 @@
 
 **Fix.** A member that returns from a restart or a pause, with a clock over 1 s further ahead than its known error, invalidates the decided bounds. If most layout servers agree, the next round replaces them at once.
 
-**Rejected.** Without the known error, each restart of a member with a wrong clock would invalidate them. Where stand-ins are the majority, as at tolerance 0, no round could overrule the member, so the rule does not apply there.
+**Rejected.** Without the known error, each restart of a member with a wrong clock would invalidate them. Where stand-ins are the majority, as at tolerance 0, no round could overrule the member, so the rule at first did not apply there. That let holds expire early although the only layout server was right, and it now does.
 
-**What remains.** That case, and a pause that outlasts the suspension by under 1 s, which looks like a jump: [joint-suspension-undetected](bug-joint-suspension-undetected.md).
+**What remains.** A pause that outlasts the suspension by under 1 s, which looks like a jump: [joint-suspension-undetected](bug-joint-suspension-undetected.md).
 
 **Cost.** If one layout server is down and a second returns with a clock that has jumped forward, expiry is late by the jump until either is repaired. The replies are the same as after a suspension, so no rule can distinguish the two.
 

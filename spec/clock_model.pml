@@ -7,15 +7,18 @@
 #include "promises.pml"
 #include "choice.pml"
 
+#ifndef MAX_TIME
 #define MAX_TIME 16
+#endif
 #define MAX_DIVERGENCE 2
+#define MAX_MARGIN (2 * MAX_DIVERGENCE)
 #define CONFIRMATION_DELAY 1
 #ifdef MUTANT_RULE_13_SILENCE_HIDES_SUSPENSION
 #define MAX_RATE_PERCENT 200
 #else
 #define MAX_RATE_PERCENT 110
 #endif
-#define JUMP 8
+#define JUMP 10
 #ifndef SILENCE_LIMIT /* every round from this long after its last reply gets one from the running server */
 #define SILENCE_LIMIT CONFIRMATION_DELAY
 #endif
@@ -31,7 +34,7 @@
 #ifdef WITH_SHORT_SUSPENSION
 #define SUSPENSION MAX_DIVERGENCE
 #else
-#define SUSPENSION (MAX_DIVERGENCE + CONFIRMATION_DELAY + 1)
+#define SUSPENSION (MAX_MARGIN + 1)
 #endif
 
 hidden byte no_early_expiry;        /* a time to live is added to a time that has not passed */
@@ -43,6 +46,7 @@ byte runningError = KNOWN_ERROR;
 #define runningClock (trueTime + runningError) /* never behind localTime */
 
 bool hasDecidedBounds = true; /* their continuation is localTime */
+byte margin;
 byte decidedStartTime;
 byte majorityStartTime;
 byte lastReplyTime, lastReplyRunTime = MAX_TIME;
@@ -95,7 +99,7 @@ inline update_bounds(latestTime, hasRunningReply) {
 /* evaluateUndecidedRound without source bounds. The median is localTime, so it confirms any decided bounds. */
 inline finish_round_without_running_server() {
   hasDecidedBounds && localTime - lastReplyTime < SILENCE_LIMIT && HAS_WAITED ->
-  update_bounds(localTime, false)
+  update_bounds(localTime + margin, false)
 }
 
 #define EXCESS(runTime) (runTime - baselineRunTime - MAX_RATE_PERCENT * (localTime - baselineTime) / 100)
@@ -122,6 +126,9 @@ inline detect_suspension(runTime) {
 #endif
 #ifndef MUTANT_RULE_13_SUSPENSION_NOT_DETECTED
   hasDecidedBounds = hasDecidedBounds && EXCESS(runTime) <= MAX_DIVERGENCE;
+#if !defined(MUTANT_RULE_13_SILENCE_HIDES_SUSPENSION) && !defined(MUTANT_RULE_13_DRIFT_EXCUSES_CLOCK)
+  hasDecidedBounds = hasDecidedBounds && !(EXCEEDS(runTime - lastReplyRunTime, localTime - lastReplyTime) && IS_MEMBER_AHEAD);
+#endif
 #endif
   if
   :: KEEPS_BASELINE(runTime)
@@ -144,12 +151,16 @@ inline finish_round() {
   :: runningClock == localTime ->
     hasDecidedBounds = true;
     decidedStartTime = localTime;
+    margin = 0;
     update_bounds(localTime, true)
   :: runningClock != localTime && !hasDecidedBounds ->
     update_bounds(runningClock, true);
     REACH(WITNESS_BOUNDS_AFTER_SUSPENSION, localTime < trueTime)
   :: runningClock != localTime && hasDecidedBounds && HAS_WAITED_SINCE(decidedStartTime) ->
-    update_bounds(localTime, true);
+#ifndef MUTANT_RULE_13_CONFIRMATION_WITHOUT_MARGIN
+    margin = (runningClock - localTime > MAX_MARGIN -> 0 : runningClock - localTime);
+#endif
+    update_bounds(localTime + margin, true);
     REACH(WITNESS_CONFIRMATION_AGAINST_JUMP, runningError == JUMP)
   :: else
   fi

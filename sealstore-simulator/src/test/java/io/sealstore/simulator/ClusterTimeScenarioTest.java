@@ -322,7 +322,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-joint-suspension-undetected.md")
   void keepsTimeToLiveIfOnlyLayoutServerWasDownDuringJointSuspension() {
     startClusterAtToleranceZero(/* gatewayDomain= */ "host-3");
     cluster.runFor(OUTAGE);

@@ -75,9 +75,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-joint-suspension-undetected.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveAfterSuspensionOfUnderOneSecond() {
     suspendHosts(Duration.ofMillis(800));
     cluster.runFor(Duration.ofSeconds(5));
@@ -86,9 +83,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-joint-suspension-undetected.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveIfSuspensionIsUnderOneTenthOfSilence() {
     suspendHosts(SUSPENSION);
     dropRepliesOfRunningHost(SUSPENSION.multipliedBy(12));
@@ -198,6 +192,17 @@ class JointSuspensionScenarioTest {
 
     checkTimeToLive(/* silence= */ Duration.ZERO);
     cluster.runFor(Duration.ofSeconds(1));
+    assertThat(hasHold()).isFalse();
+  }
+
+  @Test
+  void delaysExpiryByAtMostSmallClockJump() {
+    Duration jump = Duration.ofMillis(1500);
+    cluster.getNetwork().getHost("node-0").setWallClockError(jump);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+    cluster.runFor(jump.plusMillis(700));
     assertThat(hasHold()).isFalse();
   }
 

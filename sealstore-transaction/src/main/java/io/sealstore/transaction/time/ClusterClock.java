@@ -36,6 +36,9 @@ public final class ClusterClock {
   /** A larger difference between two clocks is a jump or a suspension, and not drift. */
   private static final long MAX_DIVERGENCE_MILLIS = 1000;
 
+  /** Exceeds the longest single suspension that run times do not show. */
+  private static final long MAX_MARGIN_MILLIS = 2 * MAX_DIVERGENCE_MILLIS;
+
   /** After a suspension, a member that kept running has this long to reconnect and reply. */
   private static final long CONFIRMATION_DELAY_NANOS = Timing.MAX_LAG_NANOS / 2;
 
@@ -57,6 +60,12 @@ public final class ClusterClock {
   private boolean isDegraded;
   private @Nullable TimeBounds bounds;
   private @Nullable TimeBounds decidedBounds;
+
+  /**
+   * By how much the clocks that a confirmation has overruled are ahead of {@link #bounds}, if an
+   * undetected suspension can explain that, or else 0.
+   */
+  private long marginMillis;
 
   /** The local wall clock at the last update of {@link #bounds}. */
   private long boundsWallClockMillis;
@@ -166,7 +175,9 @@ public final class ClusterClock {
    * 0.
    */
   public long getLatestMillis() {
-    return bounds == null ? 0 : bounds.computeLatestMillis(environment.getNanoTime());
+    return bounds == null
+        ? 0
+        : bounds.computeLatestMillis(environment.getNanoTime()) + marginMillis;
   }
 
   /**
@@ -265,7 +276,7 @@ public final class ClusterClock {
       decidedBounds = sourceBounds;
       round.recordErrors(errors, sourceBounds);
       updateLogTime(round, sourceBounds, sourceBounds);
-      updateBounds(round, sourceBounds);
+      updateBounds(round, sourceBounds, /* newMarginMillis= */ 0);
     } else if (round.isBroadcast
         && round.number >= evaluatedRoundNumber
         && round.hasVoterMajority()) {
@@ -275,13 +286,10 @@ public final class ClusterClock {
 
   /**
    * Returns whether a member's clock is ahead of the decided bounds, and not by its known error,
-   * which may have been corrected since. If the stand-ins are a majority, no later round could
-   * overrule one wrong member.
+   * which may have been corrected since.
    */
   private boolean isMemberAhead(ClockReply reply) {
-    if (decidedBounds == null
-        || !sources.memberIds().contains(reply.nodeId())
-        || sources.hasStandInMajority()) {
+    if (decidedBounds == null || !sources.memberIds().contains(reply.nodeId())) {
       return false;
     }
     long errorMillis =
@@ -340,13 +348,22 @@ public final class ClusterClock {
       TimeBounds widestBounds = round.computeWidestBounds();
       updateLogTime(round, widestBounds, widestBounds);
     }
+    TimeBounds roundBounds =
+        sourceBounds == null && round.hasAllMembers() ? round.computeWidestBounds() : sourceBounds;
     if (isConfirmed) {
-      updateBounds(round, median.widenBy(requireNonNull(decidedBounds)));
-    } else if (sourceBounds != null) {
-      updateBounds(round, sourceBounds);
-    } else if (round.hasAllMembers()) {
-      updateBounds(round, round.computeWidestBounds());
+      TimeBounds confirmedBounds = median.widenBy(requireNonNull(decidedBounds));
+      updateBounds(
+          round,
+          confirmedBounds,
+          roundBounds == null ? marginMillis : computeMarginMillis(roundBounds, confirmedBounds));
+    } else if (roundBounds != null) {
+      updateBounds(round, roundBounds, /* newMarginMillis= */ 0);
     }
+  }
+
+  private static long computeMarginMillis(TimeBounds roundBounds, TimeBounds confirmedBounds) {
+    long differenceMillis = roundBounds.unpassedMillis() - confirmedBounds.unpassedMillis();
+    return differenceMillis > MAX_MARGIN_MILLIS ? 0 : Math.max(0, differenceMillis);
   }
 
   /** Within a wide {@code range}, the log time continues, or else starts at {@code median}. */
@@ -378,9 +395,10 @@ public final class ClusterClock {
     evaluatedRoundNumber = Math.max(evaluatedRoundNumber, round.number);
   }
 
-  private void updateBounds(ClockRound round, TimeBounds newBounds) {
+  private void updateBounds(ClockRound round, TimeBounds newBounds, long newMarginMillis) {
     if (round.number >= boundedRoundNumber) {
       bounds = newBounds;
+      marginMillis = newMarginMillis;
       boundsWallClockMillis = checkWallClockMillis;
       unboundedTickCount = 0;
       boundedRoundNumber = round.number;

@@ -38,7 +38,8 @@ final class SuspensionDetector {
    * Returns whether {@code reply} shows a suspension that no earlier call has reported.
    *
    * @param isClockAhead whether the reply's wall clock suggests a suspension. That counts only if
-   *     the node has not been running since its last reply, so that its run time cannot refute it.
+   *     the run time since the node's last reply differs from the local time, and so cannot refute
+   *     it.
    */
   boolean checkReply(ClockReply reply, long nowNanos, boolean isClockAhead) {
     Replies earlier = repliesByNodeId.get(reply.nodeId());
@@ -93,12 +94,14 @@ final class SuspensionDetector {
     return remoteMillis - MAX_RATE_RATIO * localMillis;
   }
 
-  /** Returns whether the node may have restarted or paused between the two replies. */
+  /**
+   * Returns whether that node or this one may have stopped between the two replies. It allows for
+   * no drift, which after a long silence would hide a suspension.
+   */
   private boolean wasInterrupted(ClockReply last, ClockReply reply, long nowNanos) {
     long remoteMillis = reply.runTimeMillis() - last.runTimeMillis();
     long localMillis = NANOSECONDS.toMillis(nowNanos - last.request().sendNanos());
-    return hasRestarted(last, reply)
-        || localMillis > MAX_RATE_RATIO * remoteMillis + minSuspensionMillis;
+    return hasRestarted(last, reply) || Math.abs(localMillis - remoteMillis) > minSuspensionMillis;
   }
 
   private static boolean hasRestarted(ClockReply earlier, ClockReply reply) {
