@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Rerun a failed seed with {@code scripts/simulate --seed N --trace}. */
 class RandomRunTest {
-  private static final int SEED_COUNT = 150;
+  private static final int SEED_COUNT = 300;
 
   /**
    * Each is reached by so many seeds that a change of the roles cannot make all of them miss it.
