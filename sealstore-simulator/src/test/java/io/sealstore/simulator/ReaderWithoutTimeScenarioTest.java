@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
 import io.sealstore.server.NodeSettings;
@@ -12,6 +14,7 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The readers follow the log, but get no clock readings, so they delete nothing. */
 class ReaderWithoutTimeScenarioTest {
   private static final Duration INTERRUPTION = Duration.ofSeconds(5);
+  private static final String READER_ID_PATTERN = "reader.*";
   private static final Key OVERDUE_HOLD = Key.of("hold", "1");
   private static final Key VALID_HOLD = Key.of("hold", "2");
 
@@ -32,7 +36,7 @@ class ReaderWithoutTimeScenarioTest {
           1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
 
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
-  private final Set<String> readerIds = new TreeSet<>();
+  private final Set<String> nodeIds = new TreeSet<>();
 
   @Test
   void withholdsOnlyOverdueHoldAfterRestart() {
@@ -44,9 +48,9 @@ class ReaderWithoutTimeScenarioTest {
               writes.put(OVERDUE_HOLD, new byte[1], Duration.ofSeconds(2));
               writes.put(VALID_HOLD, new byte[1], Duration.ofMinutes(1));
             }));
-    MessageRule clockRequests = holdClockRequestsOfReaders();
+    MessageRule clockRequests = holdClockRequests(READER_ID_PATTERN);
     cluster.runFor(Duration.ofMillis(500));
-    for (String readerId : readerIds) {
+    for (String readerId : nodeIds) {
       cluster.getNode(readerId).kill();
       cluster.getNode(readerId).start();
     }
@@ -88,16 +92,70 @@ class ReaderWithoutTimeScenarioTest {
     checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
   }
 
-  /** Interrupts the readers until a hold is overdue. Returns the rule that withholds their time. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-suspended-reader-returns-overdue-hold.md",
+      withExceptions = AssertionError.class)
+  void withholdsOverdueHoldFromScanAndReadOfTwoKeysAfterSuspension() {
+    MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
+
+    var scan = client.runReadOnly(view -> view.scan(ScanQuery.ofPartition("hold", "1")));
+    var read = client.runReadOnly(view -> view.getAll(List.of(OVERDUE_HOLD, VALID_HOLD)));
+    cluster.runFor(Duration.ofMillis(300));
+    clockRequests.dropMessages();
+
+    assertThat(cluster.waitForResult(scan).value().records()).isEmpty();
+    assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-suspended-reader-returns-overdue-hold.md",
+      withExceptions = AssertionError.class)
+  void commitsNoSaleOnOverdueHoldAfterSuspension() {
+    MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
+    Key ticket = Key.of("ticket", "1");
+
+    var sale =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            List.of(Precondition.ofValue(OVERDUE_HOLD, new byte[1])),
+            writes -> writes.put(ticket, new byte[1]));
+    cluster.runFor(Duration.ofMillis(300));
+    clockRequests.dropMessages();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(sale).isDone();
+    assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(ticket))).value())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-suspended-gateway-and-reader-return-overdue-hold.md",
+      withExceptions = AssertionError.class)
+  void withholdsOverdueHoldAfterSuspensionOfGatewaysToo() {
+    MessageRule clockRequests =
+        interruptNodes("(reader|gateway).*", SimulatedProcess::suspend, INTERRUPTION.negated());
+
+    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
+  }
+
   private MessageRule interruptReaders(Consumer<SimulatedProcess> fault, Duration wallClockError) {
+    return interruptNodes(READER_ID_PATTERN, fault, wallClockError);
+  }
+
+  /** Interrupts the nodes until a hold is overdue. Returns the rule that withholds their time. */
+  private MessageRule interruptNodes(
+      String idPattern, Consumer<SimulatedProcess> fault, Duration wallClockError) {
     cluster.waitForResult(
         client.commitConditionally(
             TransactionOptions.DEFAULT,
             Map.of(),
             writes -> writes.put(OVERDUE_HOLD, new byte[1], Duration.ofSeconds(1))));
-    MessageRule clockRequests = holdClockRequestsOfReaders();
+    MessageRule clockRequests = holdClockRequests(idPattern);
     cluster.runFor(Duration.ofMillis(150));
-    var hosts = readerIds.stream().map(cluster.getNetwork()::getHost).toList();
+    var hosts = nodeIds.stream().map(cluster.getNetwork()::getHost).toList();
     hosts.forEach(host -> fault.accept(requireNonNull(host.findProcess())));
     cluster.runFor(INTERRUPTION);
     for (Host host : hosts) {
@@ -116,14 +174,14 @@ class ReaderWithoutTimeScenarioTest {
     assertThat(cluster.waitForResult(read).value()).isEmpty();
   }
 
-  private MessageRule holdClockRequestsOfReaders() {
+  private MessageRule holdClockRequests(String idPattern) {
     return cluster
         .getNetwork()
         .holdMessages(sent -> {
           boolean isHeld =
-              sent.message() instanceof ClockRequest && sent.senderId().startsWith("reader");
+              sent.message() instanceof ClockRequest && sent.senderId().matches(idPattern);
           if (isHeld) {
-            readerIds.add(sent.senderId());
+            nodeIds.add(sent.senderId());
           }
           return isHeld;
         });
