@@ -6,6 +6,9 @@
 
 **Cause.** `ExpirySweeper.getOverdueMillis` uses the local clock only after `ClusterClock.isUnbounded`, which counts 2 s of ticks, and a pause adds none. `isAwaitingTime` ends after 1 s. In between, `overdueMillis` is from before the pause.
 
-**Open.** No fix was tried. The tester proposes to use the local clock also while the bounds precede the last `restartRounds`, or are over 1 s old by the monotonic clock.
+**Fix.** The reader keeps its earliest due time instead of a result, and compares it for each request with `ClusterClock.estimatePassedMillis`, as a gateway does, and with [the gateway's time](bug-suspended-reader-returns-overdue-hold.md).
+The due time keeps a record that was written with a past expiry time from causing refusals at once.
 
-**Test.** `ReaderWithoutTimeScenarioTest.withholdsOverdueHoldOverOneSecondAfterPause` is expected to fail. Its control is `withholdsOverdueHoldInFirstSecondAfterPause`.
+**Cost.** The reader looks at the head of each expiry queue after each replay step. If its clock is ahead and its readings are over 1 s old, it refuses valid holds, which it formerly did after 2 s without readings.
+
+**Tests.** In `ReaderWithoutTimeScenarioTest`: `withholdsOverdueHoldOverOneSecondAfterPause`, and `withholdsOverdueHoldAfterPauseOfGatewaysToo`, in which only the local clock helps.

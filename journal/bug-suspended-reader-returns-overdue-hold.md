@@ -6,6 +6,15 @@
 
 **Cause.** The reader notices the suspension only at its next clock round. The gateway has the right time, but `OverdueGuard.routeRead` passes on a fresh read of one key although it has found it overdue, and does not check the repeat of a read of several.
 
-**Open.** No fix was tried. The tester proposed none. The cause suggests that the gateway check those replies, which must not bring back [the starvation of reads](bug-core-multi-key-read-starves-on-overdue-records.md).
+Scans and conditions relied on the reader's time alone.
 
-**Test.** `ReaderWithoutTimeScenarioTest.withholdsOverdueHoldAfterSuspension` is expected to fail. It covers the read of one key, and withholds clock readings for 0.3 s to make the race deterministic. Its control is `withholdsOverdueHoldInFirstSecondAfterPause`.
+**Fix.** Each read, scan, comparison and check of a delayed commit has the gateway's `getPassedMillis`. The reader judges that request by the later of the two times. It does not keep the gateway's, and deletes only by its own, so no hold expires early.
+
+**Rejected by reasoning.** A check of the replies at the gateway cannot cover a sale, because a comparison that holds returns no record. It would also need its own rules for full disks and against [starvation](bug-core-multi-key-read-starves-on-overdue-records.md).
+Sending `estimatePassedMillis` would let one gateway's wrong clock refuse valid holds at every reader.
+
+**Cost.** 8 bytes in four messages of wire format 3, and two clock reads per request in a shard that has expiring records.
+
+**What remains.** [The gateway can have been suspended too](bug-suspended-gateway-and-reader-return-overdue-hold.md).
+
+**Tests.** The three tests of `ReaderWithoutTimeScenarioTest` that end in `AfterSuspension` withhold clock readings for 0.3 s to make the race deterministic. The model's mutant is `rule13_request_without_time`.

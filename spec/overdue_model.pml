@@ -1,8 +1,8 @@
 /*
  * Rule 13: one call reads two holds of one partition, whose reader can be behind and whose deletes
  * can be late. No result may contain a hold that existed and was overdue when the call began. Each
- * hold is written once, before it is overdue. The reader knows the time. The gateway's bounds can
- * be outdated, and its wall clock is right.
+ * hold is written once, before it is overdue. The reader's time can be outdated, as after a suspension, if the
+ * gateway's bounds are not. Otherwise those can be outdated, and the gateway's wall clock is right.
  */
 #include "promises.pml"
 #include "choice.pml"
@@ -23,14 +23,27 @@ byte releasedPosition;
 byte appliedPosition;
 #define readerHolds holdsAt[appliedPosition]
 
-/* ExpirySweeper.overdueMillis is not 0. */
+/* ExpirySweeper.earliestDueMillis is overdue. */
 bool hasOverdueRecord;
 #ifdef WITH_CALL_AGE /* the bound of a read-only call whose request has been held for long */
 #define awaitedHolds startOverdueHolds
 #else
 #define awaitedHolds overdueHolds
 #endif
-#define WITHHOLDS(holds) (hasOverdueRecord && (readerHolds & awaitedHolds & (holds)) != 0)
+
+/* ExpirySweeper.getOverdueMillis. A request has the gateway's time, of the call's start or later. */
+#ifdef WITH_SUSPENDED_READER
+byte readerOverdueHolds; /* those of its last bounded round */
+#ifdef MUTANT_RULE_13_REQUEST_WITHOUT_TIME
+#define knownOverdueHolds readerOverdueHolds
+#else
+#define knownOverdueHolds (readerOverdueHolds | startOverdueHolds)
+#endif
+#else
+#define knownOverdueHolds overdueHolds
+#endif
+#define WITHHOLDS(holds) \
+  (hasOverdueRecord && (readerHolds & knownOverdueHolds & awaitedHolds & (holds)) != 0)
 
 /* ClusterClock.estimatePassedMillis */
 #ifdef MUTANT_RULE_13_GATEWAY_USES_OUTDATED_BOUNDS
@@ -79,6 +92,9 @@ active proctype cluster() {
   ANY(HOLD_COUNT, delete_hold)
   STEP(apply_entry())
   STEP(reportPosition = appliedPosition)
+#ifdef WITH_SUSPENDED_READER
+  STEP(readerOverdueHolds = overdueHolds)
+#endif
 #ifdef MUTANT_RULE_13_GATEWAY_USES_OUTDATED_BOUNDS
   STEP(gatewayOverdueHolds = overdueHolds)
 #endif

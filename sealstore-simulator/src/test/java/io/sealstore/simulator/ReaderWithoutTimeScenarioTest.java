@@ -73,9 +73,6 @@ class ReaderWithoutTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-paused-reader-without-time-serves-overdue-holds.md",
-      withExceptions = AssertionError.class)
   void withholdsOverdueHoldOverOneSecondAfterPause() {
     MessageRule clockRequests = interruptReaders(SimulatedProcess::pause, Duration.ZERO);
 
@@ -83,9 +80,14 @@ class ReaderWithoutTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-suspended-reader-returns-overdue-hold.md",
-      withExceptions = AssertionError.class)
+  void withholdsOverdueHoldAfterPauseOfGatewaysToo() {
+    MessageRule clockRequests =
+        interruptNodes("(reader|gateway).*", SimulatedProcess::pause, Duration.ZERO);
+
+    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(1800));
+  }
+
+  @Test
   void withholdsOverdueHoldAfterSuspension() {
     MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
 
@@ -93,9 +95,6 @@ class ReaderWithoutTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-suspended-reader-returns-overdue-hold.md",
-      withExceptions = AssertionError.class)
   void withholdsOverdueHoldFromScanAndReadOfTwoKeysAfterSuspension() {
     MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
 
@@ -109,9 +108,6 @@ class ReaderWithoutTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-suspended-reader-returns-overdue-hold.md",
-      withExceptions = AssertionError.class)
   void commitsNoSaleOnOverdueHoldAfterSuspension() {
     MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
     Key ticket = Key.of("ticket", "1");

@@ -14,17 +14,20 @@ import java.util.List;
 /**
  * Between a gateway and a reader. The gateway has run any read barrier, so no selector is {@code
  * FRESH}. The reader answers a request with the {@link ClientMessage} reply or refusal, and shares
- * its time equally among the client connections, which {@code sessionId} distinguishes. Wire ids 21
- * to 26 and 40 to 69.
+ * its time equally among the client connections, which {@code sessionId} distinguishes. {@code
+ * passedMillis} is a time that the gateway knows to have passed, or 0, because a reader that was
+ * suspended does not know which records are overdue (rule 13). Wire ids 21 to 26 and 40 to 69.
  */
 public sealed interface ReaderMessage extends Message {
   /** Reads keys of the reader's shard. */
   @WireId(40)
-  record ShardRead(long sessionId, ReadRequest request) implements ReaderMessage {}
+  record ShardRead(long sessionId, long passedMillis, ReadRequest request)
+      implements ReaderMessage {}
 
   /** Scans a partition of the reader's shard. */
   @WireId(41)
-  record ShardScan(long sessionId, ScanRequest request) implements ReaderMessage {}
+  record ShardScan(long sessionId, long passedMillis, ScanRequest request)
+      implements ReaderMessage {}
 
   /** Validates reads of any shard once the reader has applied {@code barrierSnapshot}. */
   @WireId(42)
@@ -85,6 +88,7 @@ public sealed interface ReaderMessage extends Message {
   @WireId(51)
   record ShardRefresh(
       long sessionId,
+      long passedMillis,
       BucketRange buckets,
       long targetSnapshot,
       boolean refusesOverdue,
@@ -93,7 +97,8 @@ public sealed interface ReaderMessage extends Message {
 
   /** Compares conditions on keys and ranges of the reader's shard. */
   @WireId(57)
-  record ShardCompare(long sessionId, CompareQuery request) implements ReaderMessage {}
+  record ShardCompare(long sessionId, long passedMillis, CompareQuery request)
+      implements ReaderMessage {}
 
   /** From a gateway or a reader to any node. The reply repeats both fields. */
   @WireId(21)

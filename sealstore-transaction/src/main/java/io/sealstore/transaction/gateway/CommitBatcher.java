@@ -102,6 +102,7 @@ final class CommitBatcher {
       GatewaySettings settings,
       ReaderPool readers,
       ReadRouter router,
+      ClusterClock clock,
       DiskPressureTracker diskPressure,
       BatchSlots slots) {
     this.environment = context.environment();
@@ -113,7 +114,7 @@ final class CommitBatcher {
     this.appender = new LogAppender(context);
     this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
     this.backlog = new CommitBacklog(appender, uploader, settings.maxBatchBytes());
-    this.clock = new ClusterClock(context, () -> {});
+    this.clock = clock;
     this.overdueGuard = new OverdueGuard(environment, readers, router, clock);
     this.conflictReader = new ConflictReader(router, overdueGuard);
     this.timeToLiveQueue =

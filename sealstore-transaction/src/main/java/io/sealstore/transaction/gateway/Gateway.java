@@ -23,6 +23,7 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
+import io.sealstore.transaction.time.ClusterClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +63,11 @@ public final class Gateway {
     var slots = new BatchSlots(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos(), slots);
     var calls = new ReaderCalls(environment, readers);
-    this.router = new ReadRouter(readers, calls, barrier, environment);
+    var clock = new ClusterClock(context, () -> {});
+    this.router = new ReadRouter(readers, calls, barrier, clock, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
-    this.batcher = new CommitBatcher(context, settings, readers, router, diskPressure, slots);
+    this.batcher =
+        new CommitBatcher(context, settings, readers, router, clock, diskPressure, slots);
     this.admission =
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);

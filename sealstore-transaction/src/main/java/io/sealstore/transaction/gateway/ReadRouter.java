@@ -27,6 +27,7 @@ import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.time.ClusterClock;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,12 +50,19 @@ final class ReadRouter {
   private final ReaderPool readers;
   private final ReaderCalls calls;
   private final ReadBarrier barrier;
+  private final ClusterClock clock;
   private final Environment environment;
 
-  ReadRouter(ReaderPool readers, ReaderCalls calls, ReadBarrier barrier, Environment environment) {
+  ReadRouter(
+      ReaderPool readers,
+      ReaderCalls calls,
+      ReadBarrier barrier,
+      ClusterClock clock,
+      Environment environment) {
     this.readers = readers;
     this.calls = calls;
     this.barrier = barrier;
+    this.clock = clock;
     this.environment = environment;
   }
 
@@ -126,7 +134,10 @@ final class ReadRouter {
                   scan.limit(),
                   scan.isReverse());
           calls.startCall(
-              getShard(scan.partition()), id, new ShardScan(sessionId, request), onReply);
+              getShard(scan.partition()),
+              id,
+              new ShardScan(sessionId, clock.getPassedMillis(), request),
+              onReply);
         });
   }
 
@@ -221,6 +232,7 @@ final class ReadRouter {
       var message =
           new ShardRefresh(
               sessionId,
+              clock.getPassedMillis(),
               readers.getBuckets(shard),
               targetSnapshot,
               refusesOverdue,
@@ -306,7 +318,10 @@ final class ReadRouter {
   private void compareShard(
       int shard, ReadOptions options, CompareQuery request, Consumer<ClientMessage> onReply) {
     calls.startCall(
-        shard, request.requestId(), new ShardCompare(options.sessionId(), request), onReply);
+        shard,
+        request.requestId(),
+        new ShardCompare(options.sessionId(), clock.getPassedMillis(), request),
+        onReply);
   }
 
   private void readShard(
@@ -319,7 +334,10 @@ final class ReadRouter {
     calls.startCall(
         shard,
         id,
-        new ShardRead(options.sessionId(), new ReadRequest(id, options.priority(), selector, keys)),
+        new ShardRead(
+            options.sessionId(),
+            clock.getPassedMillis(),
+            new ReadRequest(id, options.priority(), selector, keys)),
         onReply);
   }
 

@@ -94,9 +94,10 @@ final class ExpirySweeper {
   private long resumeNanos;
   private boolean isRoundDue = true;
 
-  private long overdueMillis;
+  /** A lower bound of the due times of all live records. */
+  private long earliestDueMillis = Long.MAX_VALUE;
 
-  /** The applied offset for which {@link #overdueMillis} holds. */
+  /** The applied offset for which {@link #earliestDueMillis} holds. */
   private long checkedOffset;
 
   /** Lower bounds of the due times of the records that have left the store's expiry queue. */
@@ -129,15 +130,19 @@ final class ExpirySweeper {
 
   /**
    * Returns the time by which a record is overdue, or 0 while none is or the disks refuse deletes.
-   * Without the cluster's time it uses the local wall clock, which can only delay reads.
+   * After a pause or a suspension this reader's bounds are outdated, so the local wall clock and
+   * the time of the request's gateway count too. They can only delay reads.
    */
-  long getOverdueMillis() {
-    boolean hasClusterTime = clock.getBoundedRoundNumber() != 0 && !clock.isUnbounded();
-    if (hasClusterTime || environment.getNanoTime() < diskFullEndNanos) {
-      return overdueMillis;
+  long getOverdueMillis(long gatewayPassedMillis) {
+    if (earliestDueMillis == Long.MAX_VALUE) {
+      return 0;
     }
-    return Math.max(
-        overdueMillis, clock.estimatePassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS));
+    long timeMillis =
+        Math.max(clock.estimatePassedMillis(), gatewayPassedMillis)
+            - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+    return earliestDueMillis <= timeMillis && environment.getNanoTime() >= diskFullEndNanos
+        ? timeMillis
+        : 0;
   }
 
   /**
@@ -189,32 +194,36 @@ final class ExpirySweeper {
       if (rounds.size() == MAX_OPEN_ROUND_COUNT || startRound(state)) {
         backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
       }
-      updateOverdueTime(state.getStore());
-    } else if (overdueMillis == 0
-        && state.getAppliedOffset() != checkedOffset
-        && state.getStore().hasDueExpiry(computeOverdueMillis())) {
+      updateTakenExpiries();
+      updateEarliestDueTime(state.getStore());
+    } else if (state.getAppliedOffset() != checkedOffset) {
       // A reader that catches up replays records that are already overdue.
-      updateOverdueTime(state.getStore());
+      updateEarliestDueTime(state.getStore());
     }
     checkedOffset = state.getAppliedOffset();
     reservedSweeps.continueSweeps(state);
   }
 
-  private long computeOverdueMillis() {
-    return clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
-  }
-
-  private void updateOverdueTime(RecordStore store) {
-    long timeMillis = computeOverdueMillis();
+  private void updateTakenExpiries() {
     takenExpiries =
         TableExpiry.selectEarliest(
             Stream.concat(
                 reservedSweeps.streamExpiries(),
                 rounds.stream().flatMap(round -> round.earliestExpiries.stream())));
-    boolean hasOverdueRecord =
-        findEarliestExpiries(store).stream()
-            .anyMatch(expiry -> expiry.earliestMillis() <= timeMillis);
-    overdueMillis = hasOverdueRecord ? timeMillis : 0;
+  }
+
+  private void updateEarliestDueTime(RecordStore store) {
+    earliestDueMillis =
+        Math.min(
+            findEarliestMillis(takenExpiries), findEarliestMillis(store.findEarliestExpiries()));
+  }
+
+  private static long findEarliestMillis(List<TableExpiry> expiries) {
+    long earliestMillis = Long.MAX_VALUE;
+    for (TableExpiry expiry : expiries) {
+      earliestMillis = Math.min(earliestMillis, expiry.earliestMillis());
+    }
+    return earliestMillis;
   }
 
   /** Until this reader has applied a round's commits, their records would be swept again. */

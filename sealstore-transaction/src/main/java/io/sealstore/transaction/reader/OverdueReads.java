@@ -74,7 +74,7 @@ final class OverdueReads {
     HeldRead earlier = reads.isEmpty() ? null : reads.remove(waiter);
     long overdueMillis =
         earlier == null
-            ? sweeper.getOverdueMillis()
+            ? sweeper.getOverdueMillis(waiter.request.gatewayPassedMillis())
             : earlier.getOverdueMillis(environment.getNanoTime());
     if (overdueMillis == 0) {
       return false;

@@ -152,7 +152,8 @@ final class ReadService {
       }
       sizeBytes += OBJECT_BYTES + key.getEncoded().length;
     }
-    enqueueRead(peer, read.sessionId(), request, request.selector(), null, sizeBytes);
+    enqueueRead(
+        peer, read.sessionId(), read.passedMillis(), request, request.selector(), null, sizeBytes);
   }
 
   private void handleCompare(Peer peer, ShardCompare compare) {
@@ -165,14 +166,28 @@ final class ReadService {
       sizeBytes += 2 * OBJECT_BYTES + condition.getSizeBytes();
     }
     var comparison = new ConditionCheck(request.conditions());
-    enqueueRead(peer, compare.sessionId(), request, request.selector(), comparison, sizeBytes);
+    enqueueRead(
+        peer,
+        compare.sessionId(),
+        compare.passedMillis(),
+        request,
+        request.selector(),
+        comparison,
+        sizeBytes);
   }
 
   private void handleScan(Peer peer, ShardScan scan) {
     ScanRequest request = scan.request();
     if (checkShard(peer, request, request.partition())) {
       long sizeBytes = request.partition().getEncoded().length + getSizeBytes(request.range());
-      enqueueRead(peer, scan.sessionId(), request, request.selector(), null, sizeBytes);
+      enqueueRead(
+          peer,
+          scan.sessionId(),
+          scan.passedMillis(),
+          request,
+          request.selector(),
+          null,
+          sizeBytes);
     }
   }
 
@@ -180,14 +195,28 @@ final class ReadService {
     TableScanRequest request = scan.request();
     if (checkBucket(peer, request, request.getNextBucket())) {
       long sizeBytes = 2L * request.table().length() + request.resumeToken().length;
-      enqueueRead(peer, scan.sessionId(), request, request.selector(), null, sizeBytes);
+      enqueueRead(
+          peer,
+          scan.sessionId(),
+          /* gatewayPassedMillis= */ 0,
+          request,
+          request.selector(),
+          null,
+          sizeBytes);
     }
   }
 
   private void handleValidate(Peer peer, ShardValidate validate) {
     ValidateRequest request = validate.request();
     long position = Math.max(validate.barrierSnapshot(), request.snapshot());
-    var query = new ReadQuery(validate.sessionId(), request, ReadQuery.NEWEST, null, null);
+    var query =
+        new ReadQuery(
+            validate.sessionId(),
+            /* gatewayPassedMillis= */ 0,
+            request,
+            ReadQuery.NEWEST,
+            null,
+            null);
     enqueueWaiter(new Waiter<>(peer, query, position, 0, getSizeBytes(request.reads())));
   }
 
@@ -196,7 +225,14 @@ final class ReadService {
     if (checkBucket(peer, request, refresh.buckets().from())
         && checkBucket(peer, request, refresh.buckets().to() - 1)) {
       var check = new ReadSetCheck(request.snapshot(), request.reads(), refresh.refusesOverdue());
-      var query = new ReadQuery(refresh.sessionId(), request, request.snapshot(), check, null);
+      var query =
+          new ReadQuery(
+              refresh.sessionId(),
+              refresh.passedMillis(),
+              request,
+              request.snapshot(),
+              check,
+              null);
       enqueueWaiter(
           new Waiter<>(peer, query, refresh.targetSnapshot(), 0, getSizeBytes(request.reads())));
     }
@@ -205,6 +241,7 @@ final class ReadService {
   private void enqueueRead(
       Peer peer,
       long sessionId,
+      long gatewayPassedMillis,
       ClientMessage request,
       SnapshotSelector selector,
       @Nullable ConditionCheck comparison,
@@ -221,7 +258,8 @@ final class ReadService {
     } else {
       long preferredPosition = isExact ? 0 : selector.preferredPosition();
       long exactSnapshot = isExact ? position : ReadQuery.NEWEST;
-      var query = new ReadQuery(sessionId, request, exactSnapshot, null, comparison);
+      var query =
+          new ReadQuery(sessionId, gatewayPassedMillis, request, exactSnapshot, null, comparison);
       enqueueWaiter(new Waiter<>(peer, query, position, preferredPosition, sizeBytes));
     }
   }

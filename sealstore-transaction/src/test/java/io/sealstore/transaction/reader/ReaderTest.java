@@ -246,6 +246,7 @@ class ReaderTest extends ReaderFixture {
   private static ShardScan createScan(Key partition) {
     return new ShardScan(
         1,
+        0,
         new ScanRequest(
             1,
             Priority.NORMAL,
