@@ -145,6 +145,12 @@ inline read_later() {
   d_step { pass_barrier(); repeatableHolds = gatewayOverdueHolds }
   do
   :: read_at_snapshot(writtenHolds);
+#ifdef MUTANT_RULE_13_AGE_INCLUDES_REPLY_DELAY /* the client judges by a time before its barrier */
+    if
+    :: repeatableHolds = 0
+    :: skip
+    fi;
+#endif
     if
 #ifndef MUTANT_RULE_13_LATER_READ_NOT_REPEATED
     :: reply & repeatableHolds ->

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the third reader runs, so a read waits for a hold 1 s before the sweep reaches it. */
 class AwaitedExpiryScenarioTest {
@@ -65,5 +66,29 @@ class AwaitedExpiryScenarioTest {
 
     assertThat(cluster.getNode("reader-2").getCounter("reader_expired_records")).isEqualTo(2);
     assertThat(cluster.waitForResult(read).value()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "single-attempts-fail-while-two-readers-are-down",
+      withExceptions = AssertionError.class)
+  void failsNoSingleAttemptWhileThirdReaderSweeps() {
+    cluster.getNode("reader-0").kill();
+    cluster.getNode("reader-1").kill();
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.waitForResult(
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> writes.put(AWAITED_HOLD, new byte[1], Duration.ofSeconds(1))));
+    cluster.runFor(Duration.ofMillis(2600));
+
+    var read =
+        client.runReadOnly(
+            TransactionOptions.DEFAULT.withMaxAttemptCount(1),
+            view -> view.get(Key.of("seat", "1")).thenCompose(_ -> view.get(AWAITED_HOLD)));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(read).isCompleted();
   }
 }

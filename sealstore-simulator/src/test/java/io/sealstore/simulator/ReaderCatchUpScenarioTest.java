@@ -165,9 +165,6 @@ class ReaderCatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "delayed-reply-hides-overdue-hold",
-      withExceptions = AssertionFailedError.class)
   void returnsNoOverdueHoldFromDelayedReply() {
     assertThat(scanHoldWithReplyDelay(Duration.ofMillis(1600))).isFalse();
   }

@@ -47,7 +47,8 @@ public sealed interface ClientMessage extends Message {
   /**
    * Has one value per requested key, of which at least one is not omitted.
    *
-   * @param overdueMillis if a value may be overdue, the expiry time through which it is, or else 0
+   * @param overdueMillis if a value was overdue at the time of {@link
+   *     SnapshotSelector#referenceAgeMillis}, the expiry time through which it was, or else 0
    */
   @WireId(2)
   record ReadReply(

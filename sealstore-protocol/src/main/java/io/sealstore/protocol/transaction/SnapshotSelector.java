@@ -12,15 +12,18 @@ import io.sealstore.protocol.codec.Varint;
  *     restore has omitted its commit.
  * @param callAgeMillis the age of a call that cannot commit, or 0. If deletes lag, its read may
  *     return the records that have become overdue since its start.
+ * @param referenceAgeMillis how long before the sending of this request a record must have been
+ *     overdue for the gateway to mark the reply
  */
 public record SnapshotSelector(
     Mode mode,
     long position,
     long preferredPosition,
     long callerPosition,
-    @Varint long callAgeMillis) {
+    @Varint long callAgeMillis,
+    @Varint long referenceAgeMillis) {
   public SnapshotSelector(Mode mode, long position, long preferredPosition, long callerPosition) {
-    this(mode, position, preferredPosition, callerPosition, 0);
+    this(mode, position, preferredPosition, callerPosition, 0, 0);
   }
 
   public SnapshotSelector(Mode mode, long position, long preferredPosition) {
@@ -42,11 +45,18 @@ public record SnapshotSelector(
   }
 
   public SnapshotSelector toExact(long snapshot) {
-    return new SnapshotSelector(Mode.EXACT, snapshot, 0, callerPosition, callAgeMillis);
+    return new SnapshotSelector(
+        Mode.EXACT, snapshot, 0, callerPosition, callAgeMillis, referenceAgeMillis);
   }
 
   public SnapshotSelector withCallAgeMillis(long ageMillis) {
-    return new SnapshotSelector(mode, position, preferredPosition, callerPosition, ageMillis);
+    return new SnapshotSelector(
+        mode, position, preferredPosition, callerPosition, ageMillis, referenceAgeMillis);
+  }
+
+  public SnapshotSelector withReferenceAgeMillis(long ageMillis) {
+    return new SnapshotSelector(
+        mode, position, preferredPosition, callerPosition, callAgeMillis, ageMillis);
   }
 
   /** Returns a selector that needs no barrier, and also includes {@code barrierSnapshot}. */
@@ -56,6 +66,7 @@ public record SnapshotSelector(
         Math.max(position, barrierSnapshot),
         preferredPosition,
         callerPosition,
-        callAgeMillis);
+        callAgeMillis,
+        referenceAgeMillis);
   }
 }

@@ -91,12 +91,13 @@ final class OverdueGuard {
    */
   void routeRead(ClientCall call, ReadRequest read) {
     var options = new ReadRouter.ReadOptions(call.session().id, read.priority());
+    long arrivalNanos = environment.getNanoTime();
     router.routeRead(
         options,
         read.selector(),
         read.keys(),
         reply -> {
-          long overdueMillis = getOverdueMillis();
+          long overdueMillis = computeOverdueMillis(read.selector(), arrivalNanos);
           if (!(reply instanceof ReadReply first)
               || !hasExpired(first.values(), VersionedValue::expiryMillis, overdueMillis)) {
             call.sendReply(reply);
@@ -112,11 +113,12 @@ final class OverdueGuard {
 
   /** Routes {@code scan}, and marks a page of a fixed snapshot that has overdue records. */
   void routeScan(ClientCall call, ScanRequest scan) {
+    long arrivalNanos = environment.getNanoTime();
     router.routeScan(
         call.session().id,
         scan,
         reply -> {
-          long overdueMillis = getOverdueMillis();
+          long overdueMillis = computeOverdueMillis(scan.selector(), arrivalNanos);
           if (scan.selector().mode() == Mode.EXACT
               && reply instanceof ScanReply page
               && hasExpired(page.rows(), Row::expiryMillis, overdueMillis)) {
@@ -132,6 +134,15 @@ final class OverdueGuard {
             call.sendReply(reply);
           }
         });
+  }
+
+  /** Only the gateway knows how much of a request's round trip precedes its reply. */
+  private long computeOverdueMillis(SnapshotSelector selector, long arrivalNanos) {
+    if (selector.mode() == Mode.FRESH) {
+      return getOverdueMillis();
+    }
+    long elapsedMillis = NANOSECONDS.toMillis(environment.getNanoTime() - arrivalNanos);
+    return getOverdueMillis() - elapsedMillis - Math.max(0, selector.referenceAgeMillis());
   }
 
   boolean hasOverdueRecord(ReadReply reply) {

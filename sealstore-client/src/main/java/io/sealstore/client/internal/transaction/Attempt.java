@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
@@ -103,16 +104,12 @@ final class Attempt implements Validation.Source {
    * {@link OverdueRecords}.
    */
   boolean checkExpiry(Key key, long version, long expiryMillis, long overdueMillis) {
-    if (overdueMillis == 0) {
+    if (overdueMillis == 0 || expiryMillis == Mutation.NO_EXPIRY || expiryMillis > overdueMillis) {
       return false;
     }
     OverdueRecords records = transaction.getSnapshotPolicy().getOverdueRecords();
-    long nowNanos = transaction.getSession().dispatcher.getRecentNanos();
-    hasOverdueRecordBeforeBarrier |=
-        !transaction.getSnapshotPolicy().isFreshEnough()
-            && OverdueRecords.wasOverdueAt(snapshotNanos, expiryMillis, overdueMillis, nowNanos);
-    if (records == null
-        || !records.wasOverdueAtBarrier(version, expiryMillis, overdueMillis, nowNanos)) {
+    hasOverdueRecordBeforeBarrier |= !transaction.getSnapshotPolicy().isFreshEnough();
+    if (records == null || !records.existedAtBarrier(version)) {
       return false;
     }
     hasOverdueRecord |= records.tryAddRecord(key);
@@ -245,8 +242,16 @@ final class Attempt implements Validation.Source {
 
   SnapshotSelector createSelector() {
     SnapshotPolicy policy = transaction.getSnapshotPolicy();
-    return policy.addAgeOfReadOnlyCall(
-        hasServedSnapshot() ? SnapshotSelector.ofExact(snapshot) : policy.createSelector());
+    SnapshotSelector selector =
+        policy.addAgeOfReadOnlyCall(
+            hasServedSnapshot() ? SnapshotSelector.ofExact(snapshot) : policy.createSelector());
+    OverdueRecords records = policy.getOverdueRecords();
+    if (records == null && !hasServedSnapshot()) {
+      return selector;
+    }
+    long referenceNanos = records == null ? snapshotNanos : records.getBarrierNanos();
+    long ageNanos = transaction.getSession().dispatcher.getRecentNanos() - referenceNanos;
+    return selector.withReferenceAgeMillis(NANOSECONDS.toMillis(ageNanos));
   }
 
   /** Returns whether {@code read} may use its reply. If not, this method has failed the read. */

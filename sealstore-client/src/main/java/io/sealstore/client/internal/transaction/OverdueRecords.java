@@ -1,9 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.sealstore.Key;
-import io.sealstore.protocol.transaction.Mutation;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -22,17 +19,12 @@ final class OverdueRecords {
     this.barrierNanos = barrierNanos;
   }
 
-  /** {@code overdueMillis} is of {@code nowNanos}. */
-  boolean wasOverdueAtBarrier(long version, long expiryMillis, long overdueMillis, long nowNanos) {
-    return version <= barrierSnapshot
-        && wasOverdueAt(barrierNanos, expiryMillis, overdueMillis, nowNanos);
+  long getBarrierNanos() {
+    return barrierNanos;
   }
 
-  /** {@code overdueMillis} is of {@code nowNanos}. */
-  static boolean wasOverdueAt(
-      long timeNanos, long expiryMillis, long overdueMillis, long nowNanos) {
-    return expiryMillis != Mutation.NO_EXPIRY
-        && expiryMillis <= overdueMillis - NANOSECONDS.toMillis(nowNanos - timeNanos);
+  boolean existedAtBarrier(long version) {
+    return version <= barrierSnapshot;
   }
 
   /** Returns whether the record {@code key} is new among these. */
