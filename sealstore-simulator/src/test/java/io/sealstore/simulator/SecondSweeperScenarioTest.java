@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single attempts read holds that keep expiring. */
 class SecondSweeperScenarioTest {
@@ -45,7 +44,6 @@ class SecondSweeperScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("single-attempts-fail-while-one-reader-is-down")
   void failsNoSingleAttemptWhileSecondReaderSweeps() {
     cluster.getNodes(Role.READER).getFirst().kill();
 

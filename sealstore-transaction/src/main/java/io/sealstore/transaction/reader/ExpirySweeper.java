@@ -371,7 +371,8 @@ final class ExpirySweeper {
 
   /**
    * Each replica of a shard acts only after a round of the previous one would have timed out, or
-   * sooner if they are many.
+   * sooner if they are many. The second acts before a record is overdue, so that reads do not
+   * notice the failure of one reader.
    */
   private long getReplicaDelayNanos() {
     List<String> replicaIds =
@@ -380,9 +381,10 @@ final class ExpirySweeper {
             .map(Topology.Node::id)
             .toList();
     int replicaIndex = replicaIds.indexOf(environment.getSelf().nodeId());
-    return replicaIndex <= 0
-        ? 0
-        : replicaIndex
-            * Math.min(Timing.MAX_LAG_NANOS, MAX_REPLICA_DELAY_NANOS / (replicaIds.size() - 1));
+    if (replicaIndex <= 0) {
+      return 0;
+    }
+    long stepNanos = replicaIndex == 1 ? Timing.MAX_LAG_NANOS / 2 : Timing.MAX_LAG_NANOS;
+    return replicaIndex * Math.min(stepNanos, MAX_REPLICA_DELAY_NANOS / (replicaIds.size() - 1));
   }
 }
