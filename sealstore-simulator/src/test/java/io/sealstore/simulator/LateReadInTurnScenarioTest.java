@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow function scans holds whose deletes wait for its own reservation. */
 class LateReadInTurnScenarioTest {
@@ -28,7 +27,6 @@ class LateReadInTurnScenarioTest {
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
 
   @Test
-  @ExpectedToFail("reservation-holder-waits-for-blocked-expiry")
   void commitsFunctionThatScansExpiringHoldsAfterItsWork() {
     cluster.waitForResult(
         client.commitConditionally(

@@ -14,6 +14,9 @@ import io.sealstore.protocol.codec.Varint;
  *     return the records that have become overdue since its start.
  * @param referenceAgeMillis how long before the sending of this request a record must have been
  *     overdue for the gateway to mark the reply
+ * @param reservedSnapshotAgeMillis the age of the snapshot of an attempt with a reservation, or 0.
+ *     Its read waits only for the records that were overdue then, because the deletes of the others
+ *     can wait for that attempt.
  */
 public record SnapshotSelector(
     Mode mode,
@@ -21,9 +24,10 @@ public record SnapshotSelector(
     long preferredPosition,
     long callerPosition,
     @Varint long callAgeMillis,
-    @Varint long referenceAgeMillis) {
+    @Varint long referenceAgeMillis,
+    @Varint long reservedSnapshotAgeMillis) {
   public SnapshotSelector(Mode mode, long position, long preferredPosition, long callerPosition) {
-    this(mode, position, preferredPosition, callerPosition, 0, 0);
+    this(mode, position, preferredPosition, callerPosition, 0, 0, 0);
   }
 
   public SnapshotSelector(Mode mode, long position, long preferredPosition) {
@@ -46,17 +50,46 @@ public record SnapshotSelector(
 
   public SnapshotSelector toExact(long snapshot) {
     return new SnapshotSelector(
-        Mode.EXACT, snapshot, 0, callerPosition, callAgeMillis, referenceAgeMillis);
+        Mode.EXACT,
+        snapshot,
+        0,
+        callerPosition,
+        callAgeMillis,
+        referenceAgeMillis,
+        reservedSnapshotAgeMillis);
   }
 
   public SnapshotSelector withCallAgeMillis(long ageMillis) {
     return new SnapshotSelector(
-        mode, position, preferredPosition, callerPosition, ageMillis, referenceAgeMillis);
+        mode,
+        position,
+        preferredPosition,
+        callerPosition,
+        ageMillis,
+        referenceAgeMillis,
+        reservedSnapshotAgeMillis);
   }
 
   public SnapshotSelector withReferenceAgeMillis(long ageMillis) {
     return new SnapshotSelector(
-        mode, position, preferredPosition, callerPosition, callAgeMillis, ageMillis);
+        mode,
+        position,
+        preferredPosition,
+        callerPosition,
+        callAgeMillis,
+        ageMillis,
+        reservedSnapshotAgeMillis);
+  }
+
+  public SnapshotSelector withReservedSnapshotAgeMillis(long ageMillis) {
+    return new SnapshotSelector(
+        mode,
+        position,
+        preferredPosition,
+        callerPosition,
+        callAgeMillis,
+        referenceAgeMillis,
+        ageMillis);
   }
 
   /** Returns a selector that needs no barrier, and also includes {@code barrierSnapshot}. */
@@ -67,6 +100,7 @@ public record SnapshotSelector(
         preferredPosition,
         callerPosition,
         callAgeMillis,
-        referenceAgeMillis);
+        referenceAgeMillis,
+        reservedSnapshotAgeMillis);
   }
 }

@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import io.sealstore.transaction.store.ConditionCheck;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -75,8 +77,9 @@ final class OverdueReads {
     long overdueMillis =
         earlier == null
             ? sweeper.getOverdueMillis(waiter.request.gatewayPassedMillis())
+                - getAgeMillis(waiter.request, SnapshotSelector::reservedSnapshotAgeMillis)
             : earlier.getOverdueMillis(environment.getNanoTime());
-    if (overdueMillis == 0) {
+    if (overdueMillis <= 0) {
       return false;
     }
     List<Key> keys = new ArrayList<>(listReadKeys(waiter.request, reply));
@@ -95,7 +98,7 @@ final class OverdueReads {
           earlier == null
               ? new HeldRead(
                   overdueMillis,
-                  getCallAgeMillis(waiter.request),
+                  getAgeMillis(waiter.request, SnapshotSelector::callAgeMillis),
                   environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS,
                   keys)
               : earlier.withKeys(keys));
@@ -142,10 +145,10 @@ final class OverdueReads {
     heldKeyCount = 0;
   }
 
-  private static long getCallAgeMillis(ReadQuery query) {
+  private static long getAgeMillis(ReadQuery query, ToLongFunction<SnapshotSelector> ageGetter) {
     return switch (query.request()) {
-      case ReadRequest read -> Math.max(0, read.selector().callAgeMillis());
-      case ScanRequest scan -> Math.max(0, scan.selector().callAgeMillis());
+      case ReadRequest read -> Math.max(0, ageGetter.applyAsLong(read.selector()));
+      case ScanRequest scan -> Math.max(0, ageGetter.applyAsLong(scan.selector()));
       default -> 0;
     };
   }

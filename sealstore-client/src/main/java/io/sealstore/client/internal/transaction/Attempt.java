@@ -249,9 +249,15 @@ final class Attempt implements Validation.Source {
     if (records == null && !hasServedSnapshot()) {
       return selector;
     }
-    long referenceNanos = records == null ? snapshotNanos : records.getBarrierNanos();
-    long ageNanos = transaction.getSession().dispatcher.getRecentNanos() - referenceNanos;
-    return selector.withReferenceAgeMillis(NANOSECONDS.toMillis(ageNanos));
+    if (hasServedSnapshot() && policy.hasReservation()) {
+      selector = selector.withReservedSnapshotAgeMillis(computeAgeMillis(snapshotNanos));
+    }
+    return selector.withReferenceAgeMillis(
+        computeAgeMillis(records == null ? snapshotNanos : records.getBarrierNanos()));
+  }
+
+  private long computeAgeMillis(long timeNanos) {
+    return NANOSECONDS.toMillis(transaction.getSession().dispatcher.getRecentNanos() - timeNanos);
   }
 
   /** Returns whether {@code read} may use its reply. If not, this method has failed the read. */
@@ -306,7 +312,12 @@ final class Attempt implements Validation.Source {
       firstReadNanos = transaction.getSession().dispatcher.getRecentNanos();
     }
     snapshot = servedSnapshot;
-    snapshotNanos = transaction.getSession().dispatcher.getRecentNanos();
+    // After a pause of the client, the recent time can precede the snapshot.
+    RequestDispatcher dispatcher = transaction.getSession().dispatcher;
+    snapshotNanos =
+        transaction.getSnapshotPolicy().hasReservation()
+            ? dispatcher.readClock()
+            : dispatcher.getRecentNanos();
     logId = transaction.getSession().environment.getLogId();
     transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot);
   }

@@ -25,6 +25,7 @@ final class SnapshotPolicy {
   private boolean hasBarrier;
 
   private @Nullable OverdueRecords overdueRecords;
+  private boolean hasReservation;
   private boolean isReadOnlyCall;
   private long callStartNanos;
 
@@ -99,6 +100,19 @@ final class SnapshotPolicy {
   /** Makes the next snapshot one that needs no validation. */
   void avoidValidation() {
     needsBarrier |= !isFreshEnough();
+  }
+
+  void startRetry(boolean isReserved) {
+    hasReservation = isReserved;
+    // Others wait for a holder, which is likely to write.
+    if (!isReserved) {
+      avoidValidation();
+    }
+  }
+
+  /** Returns whether the current attempt was granted a reservation, which may have ended. */
+  boolean hasReservation() {
+    return hasReservation;
   }
 
   /** Makes the next snapshot current, even if a lagging reader serves it. */

@@ -535,10 +535,7 @@ final class TransactionRunner<T extends @Nullable Object>
       return;
     }
     session.counters.retries.increment();
-    // Others wait for a holder, which is likely to write.
-    if (contender.getReservationId() == Contention.NO_RESERVATION) {
-      snapshotPolicy.avoidValidation();
-    }
+    snapshotPolicy.startRetry(contender.getReservationId() != Contention.NO_RESERVATION);
     retries.add(retry);
     prepareLastAttempt();
     Attempt failedAttempt = attempt;
