@@ -25,7 +25,6 @@ class SilentSweepGatewayScenarioTest {
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
 
   @Test
-  @ExpectedToFail("expiry-waits-for-silent-gateways")
   void deletesHoldAfterAtMostTwoTimeouts() {
     assertThat(countDeletesAfterExpiry(Duration.ofMillis(2400))).isOne();
   }
