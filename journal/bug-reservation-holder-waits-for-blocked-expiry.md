@@ -12,6 +12,6 @@
 
 **Cost.** One byte in each read request of wire format 3.
 
-**Limit.** A read that selects a snapshot, as does each HTTP read, still waits for the lease if it starts over 1 s after a hold has expired in its turn. That is by reasoning, and was not tested.
+**Limit.** A read that selects a snapshot, as does each HTTP read, still waits for the lease if it starts over 1 s after a hold has expired in its turn. That is by reasoning, and was not tested. [So does a conditional commit](bug-python-commit-in-turn-waits-for-blocked-expiry.md).
 
 **Test.** `LateReadInTurnScenarioTest`. `overdue_model.pml` has no reservations, but its `WITH_CALL_AGE` checks an even earlier bound.

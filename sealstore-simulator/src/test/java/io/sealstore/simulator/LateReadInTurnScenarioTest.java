@@ -4,18 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A slow function scans holds whose deletes wait for its own reservation. */
+/** A slow transaction reads or compares holds whose deletes wait for its own reservation. */
 class LateReadInTurnScenarioTest {
   private static final Key SEAT = Key.of("seat", "1");
 
@@ -62,5 +65,39 @@ class LateReadInTurnScenarioTest {
     }
 
     assertThat(sale).isCompleted();
+  }
+
+  @Test
+  void commitsConditionOnHoldThatHasJustExpiredInTurn() {
+    assertThat(commitConditionInTurn(Duration.ofMillis(600))).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "python-commit-in-turn-waits-for-blocked-expiry",
+      withExceptions = AssertionError.class)
+  void commitsConditionOnHoldThatHasBecomeOverdueInTurn() {
+    assertThat(commitConditionInTurn(Duration.ofMillis(1400))).isCompleted();
+  }
+
+  private CompletableFuture<?> commitConditionInTurn(Duration attemptDuration) {
+    var options = TransactionOptions.DEFAULT;
+    Key hold = Key.of("hold", "1");
+    cluster.waitForResult(
+        client.commitConditionally(
+            options, Map.of(), writes -> writes.put(hold, new byte[1], Duration.ofMillis(200))));
+    List<Precondition> conditions = List.of(Precondition.ofValue(hold, new byte[1]));
+    var reservation = client.getReservation(/* reservationId= */ 1);
+    var status =
+        reservation.pollTurn(
+            options, conditions, List.of(SEAT), List.of(), attemptDuration, options.timeout());
+    assertThat(cluster.waitForResult(status).name()).isEqualTo("GRANTED");
+    cluster.runFor(attemptDuration);
+
+    var sale =
+        reservation.commitConditionally(
+            options, null, conditions, writes -> writes.put(SEAT, new byte[1]));
+    cluster.runFor(options.timeout());
+    return sale;
   }
 }
