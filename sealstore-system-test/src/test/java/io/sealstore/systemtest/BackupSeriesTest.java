@@ -247,17 +247,16 @@ class BackupSeriesTest {
         () -> Optional.of("generation 1 exists").filter(_ -> Files.exists(getGeneration(1))));
   }
 
-  /** Without a cluster it writes nothing, as on a full disk. */
+  /** The creation of the next log file fails, as on a full disk. */
   @Test
   void appliesRetentionBeforeFirstWrite() throws Exception {
     createTwoGenerations();
-    source.killNodes();
+    Path logFile = getGeneration(2).resolve("log-000001");
+    Files.createDirectories(logFile.resolve("child"));
 
-    startBackup(source, "--retention", 0);
+    runBackupWithZeroRetention().assertFailure(logFile.toString());
 
-    Polling.waitUntil(
-        ProcessCluster.TIMEOUT,
-        () -> Optional.of("generation 1 exists").filter(_ -> Files.exists(getGeneration(1))));
+    assertThat(getGeneration(1)).doesNotExist();
     runCommand("verify-backup", "--from", series).assertSuccess();
   }
 
@@ -323,10 +322,11 @@ class BackupSeriesTest {
   void keepsPredecessorOfTruncatedGeneration() throws Exception {
     createTwoGenerations();
     Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
-    createSourceAnew();
+    Path undeletableFile = getGeneration(3).resolve("checkpoint");
+    Files.createDirectories(undeletableFile.resolve("child"));
 
-    // It applies the retention, and then refuses the other log.
-    assertThat(startBackup(source, "--retention", 0).waitFor()).isOne();
+    // It applies the retention, and then fails to delete the incomplete generation.
+    runBackupWithZeroRetention().assertFailure(undeletableFile.toString());
 
     assertThat(getGeneration(1)).exists();
   }
@@ -388,16 +388,25 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("refused-backup-deletes-generations")
   void deletesNoGenerationOfOtherCluster() throws Exception {
     createTwoGenerations();
     changeIdentity(getGeneration(2), "-other", /* fingerprintDelta= */ 0);
 
-    source
-        .runSubcommand("backup", "--to", series, "--continuous", "--retention", 0)
-        .assertFailure("another log");
+    runBackupWithZeroRetention().assertFailure("another log");
 
     assertThat(getGeneration(1)).exists();
+  }
+
+  @Test
+  void deletesNoGenerationOfLogWithOtherLastEntry() throws Exception {
+    createTwoGenerations();
+    changeIdentity(getGeneration(2), "", /* fingerprintDelta= */ 1);
+    Files.createDirectory(getGeneration(3));
+
+    runBackupWithZeroRetention().assertFailure("another log");
+
+    assertThat(getGeneration(1)).exists();
+    assertThat(getGeneration(3)).exists();
   }
 
   @Test
@@ -410,6 +419,10 @@ class BackupSeriesTest {
     Files.createDirectory(manifestFile);
 
     runCommand("verify-backup", "--from", series).assertFailure(expectedRange);
+  }
+
+  private CommandResult runBackupWithZeroRetention() throws Exception {
+    return source.runSubcommand("backup", "--to", series, "--continuous", "--retention", 0);
   }
 
   private void assertBackupRefusesSource() throws Exception {

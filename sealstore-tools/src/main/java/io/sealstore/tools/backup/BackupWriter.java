@@ -105,10 +105,7 @@ final class BackupWriter implements Closeable {
     }
   }
 
-  /**
-   * Compares the last entry of a backup that no writer continues with the log's, unless the log has
-   * trimmed it.
-   */
+  /** Compares the last entry of a backup with the log's, unless the log has trimmed it. */
   static void checkLastEntry(
       ClientConfig config, BackupDirectory directory, BackupManifest manifest)
       throws IOException, InterruptedException {

@@ -146,14 +146,11 @@ public final class ContinuousBackup {
     }
 
     void followLog() throws IOException, InterruptedException {
-      // The disk may be full, so the deletions precede the first write.
-      series.deleteIncompleteGenerations();
       Generation newest = series.findNewestGeneration();
       BackupDirectory continuedDirectory = null;
       if (newest != null) {
         // An earlier process has reached it, so a failure is an outage and not a wrong address.
         hasReachedCluster = true;
-        deleteObsoleteGenerations(newest.manifest().lastTimeMillis(), newest.manifest().summary());
         if (!needsGeneration && series.isLast(newest)) {
           Optional<IOException> failure = newest.findFileSizeFailure();
           if (failure.isPresent()) {
@@ -167,12 +164,13 @@ public final class ContinuousBackup {
       }
       LogEnd end = fetchEnd();
       hasReachedCluster = true;
+      // The deletions follow the checks, and precede the first write because the disk may be full.
       if (newest != null) {
         end.checkLog(newest.directory(), newest.manifest(), config.cluster().clusterId());
-        if (continuedDirectory == null) {
-          BackupWriter.checkLastEntry(config, newest.directory(), newest.manifest());
-        }
+        BackupWriter.checkLastEntry(config, newest.directory(), newest.manifest());
+        deleteObsoleteGenerations(newest.manifest().lastTimeMillis(), newest.manifest().summary());
       }
+      series.deleteIncompleteGenerations();
       current =
           startWriter(
               continuedDirectory == null ? series.createGeneration() : continuedDirectory, end);
