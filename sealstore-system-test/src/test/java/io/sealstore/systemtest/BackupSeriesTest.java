@@ -421,6 +421,61 @@ class BackupSeriesTest {
     runCommand("verify-backup", "--from", series).assertFailure(expectedRange);
   }
 
+  @Test
+  @ExpectedToFail("missing-manifest-restores-older-generation")
+  void restoresNoOlderGenerationIfNewestManifestIsMissing() throws Exception {
+    long firstPosition = createTwoGenerations();
+    startBackup();
+    waitUntilCovered(putSeat(source, "c", 1));
+    waitUntilCovered(putSeat(source, "d", 1));
+    stopBackups();
+    Files.createFile(Files.createDirectory(getGeneration(3)).resolve("checkpoint"));
+    runCommand("verify-backup", "--from", series).assertSuccess();
+    Files.delete(getGeneration(2).resolve("manifest"));
+
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
+      target.runSubcommand("restore", "--from", series).assertFailure("manifest is missing");
+      target
+          .runSubcommand("restore", "--from", series, "--position", firstPosition)
+          .assertSuccess();
+    }
+    runCommand("verify-backup", "--from", series).assertFailure("manifest is missing");
+    startBackup();
+    waitUntilCovered(putSeat(source, "e", 1));
+    assertThat(getGeneration(3).resolve("manifest")).exists();
+  }
+
+  @Test
+  @ExpectedToFail("unreadable-manifest-blocks-series")
+  void restoresNoOlderGenerationIfNewestManifestIsUnreadable() throws Exception {
+    createTwoGenerations();
+    Path manifestFile = getGeneration(2).resolve("manifest");
+    Files.delete(manifestFile);
+    // With a link to itself, stat fails too, as it does for EIO or EACCES.
+    Files.createSymbolicLink(manifestFile, manifestFile);
+
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
+      target.runSubcommand("restore", "--from", series).assertFailure("file=" + manifestFile);
+    }
+    startBackup();
+    waitUntilCovered(putSeat(source, "c", 1));
+    assertThat(manifestFile).isSymbolicLink();
+  }
+
+  @Test
+  @ExpectedToFail("unreadable-manifest-blocks-series")
+  void refusesBackupIfNoManifestIsReadable() throws Exception {
+    createTwoGenerations();
+    for (int number : List.of(1, 2)) {
+      Files.delete(getGeneration(number).resolve("manifest"));
+      Files.createDirectory(getGeneration(number).resolve("manifest"));
+    }
+
+    runBackupWithZeroRetention().assertFailure("cannot read file=");
+
+    assertThat(getGeneration(1)).exists();
+  }
+
   private CommandResult runBackupWithZeroRetention() throws Exception {
     return source.runSubcommand("backup", "--to", series, "--continuous", "--retention", 0);
   }
