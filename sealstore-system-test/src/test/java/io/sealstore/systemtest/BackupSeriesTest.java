@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -410,7 +409,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("unreadable-manifest-blocks-series")
   void verifiesGenerationAfterUnreadableManifest() throws Exception {
     createTwoGenerations();
     String expectedRange = "lastPosition=" + readNewestManifest().getLastPosition();
@@ -422,7 +420,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("missing-manifest-restores-older-generation")
   void restoresNoOlderGenerationIfNewestManifestIsMissing() throws Exception {
     long firstPosition = createTwoGenerations();
     startBackup();
@@ -446,7 +443,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("unreadable-manifest-blocks-series")
   void restoresNoOlderGenerationIfNewestManifestIsUnreadable() throws Exception {
     createTwoGenerations();
     Path manifestFile = getGeneration(2).resolve("manifest");
@@ -463,7 +459,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("unreadable-manifest-blocks-series")
   void refusesBackupIfNoManifestIsReadable() throws Exception {
     createTwoGenerations();
     for (int number : List.of(1, 2)) {

@@ -25,13 +25,14 @@ public record BackupDirectory(Path path) {
           .withEarlierVersion(1, Version1.class, Version1::toManifest)
           .withEarlierVersion(2, Version2.class, Version2::toManifest);
   private static final String LOCK_NAME = "backup.lock";
+  private static final String COMPLETION_MARKER_NAME = "completed";
 
-  /** The manifest fails its checksum. */
+  /** The manifest is lost permanently, unlike one whose read fails. */
   static final class DamagedManifestException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DamagedManifestException(Path file) {
-      super("file=" + file + " fails its checksum");
+    DamagedManifestException(Path file, String description) {
+      super("file=" + file + " " + description);
     }
   }
 
@@ -42,15 +43,24 @@ public record BackupDirectory(Path path) {
    */
   public BackupManifest readManifest() throws IOException {
     Path file = path.resolve(MANIFEST_NAME);
-    if (!Files.exists(file)) {
+    if (!isComplete()) {
       throw new IOException(
           Files.exists(getCheckpointFile())
               ? "directory=" + path + " has no manifest: the backup is running or was interrupted"
               : "directory=" + path + " holds no backup");
     }
+    if (!hasManifest()) {
+      throw new DamagedManifestException(file, "is missing");
+    }
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new IOException("cannot read file=" + file + ": " + e, e);
+    }
     return ENVELOPE
-        .decode(file.toString(), Files.readAllBytes(file))
-        .orElseThrow(() -> new DamagedManifestException(file));
+        .decode(file.toString(), bytes)
+        .orElseThrow(() -> new DamagedManifestException(file, "fails its checksum"));
   }
 
   @Override
@@ -83,8 +93,22 @@ public record BackupDirectory(Path path) {
         .forEach(file -> file.toFile().deleteOnExit());
   }
 
+  /** An I/O error does not count as absence. */
   boolean hasManifest() {
-    return Files.exists(path.resolve(MANIFEST_NAME));
+    return !Files.notExists(path.resolve(MANIFEST_NAME));
+  }
+
+  /** Returns whether the directory has a manifest or has lost it. */
+  boolean isComplete() {
+    return hasManifest() || Files.exists(path.resolve(COMPLETION_MARKER_NAME));
+  }
+
+  /** Records that a manifest was written, so that its loss differs from an interrupted backup. */
+  void createCompletionMarker() throws IOException {
+    Path file = path.resolve(COMPLETION_MARKER_NAME);
+    if (!Files.exists(file)) {
+      DurableFiles.createFile(file).close();
+    }
   }
 
   /** Fails if a file is missing, or is shorter than {@code manifest} says. */
@@ -123,8 +147,11 @@ public record BackupDirectory(Path path) {
     }
   }
 
-  /** Deletes the manifest first, so that an interruption leaves an incomplete backup. */
+  /** Deletes the marker and the manifest first, so an interruption leaves no damaged backup. */
   void deleteDirectory() throws IOException {
+    if (Files.exists(path.resolve(COMPLETION_MARKER_NAME))) {
+      DurableFiles.deleteFile(path.resolve(COMPLETION_MARKER_NAME));
+    }
     if (hasManifest()) {
       DurableFiles.deleteFile(path.resolve(MANIFEST_NAME));
     }

@@ -67,16 +67,20 @@ public final class BackupSeries {
   }
 
   /**
-   * Like {@link #readGenerations}, but omits those with a damaged manifest, unless that is all.
+   * Like {@link #readGenerations}, but omits those without an intact manifest, unless that is all.
    *
    * @param needsNewest whether the newest one must be intact
    */
   public List<Generation> readIntactGenerations(boolean needsNewest) throws IOException {
     List<BackupDirectory> directories = listReadableDirectories();
-    List<Generation> generations = selectIntactGenerations(directories);
-    if (generations.isEmpty()
-        || (needsNewest && !generations.getLast().directory().equals(directories.getLast()))) {
-      var _ = directories.getLast().readManifest();
+    List<Generation> generations =
+        selectIntactGenerations(directories.subList(0, directories.size() - 1));
+    try {
+      generations.add(new Generation(directories.getLast(), directories.getLast().readManifest()));
+    } catch (IOException e) {
+      if (needsNewest || generations.isEmpty()) {
+        throw e;
+      }
     }
     return needsNewest ? generations : correctFirstRange(generations);
   }
@@ -117,10 +121,26 @@ public final class BackupSeries {
     }
   }
 
-  /** Returns the newest generation whose manifest is intact. */
+  /**
+   * Returns the newest generation whose manifest is intact.
+   *
+   * @throws IOException if only an unreadable manifest could identify the log of the series
+   */
   @Nullable Generation findNewestGeneration() throws IOException {
-    List<Generation> generations = selectIntactGenerations(listCompleteDirectories());
-    return generations.isEmpty() ? null : generations.getLast();
+    IOException readFailure = null;
+    for (BackupDirectory directory : listCompleteDirectories().reversed()) {
+      try {
+        return new Generation(directory, directory.readManifest());
+      } catch (DamagedManifestException _) {
+        // readGenerations reports it.
+      } catch (IOException e) {
+        readFailure = e;
+      }
+    }
+    if (readFailure != null) {
+      throw readFailure;
+    }
+    return null;
   }
 
   /** Returns whether no complete generation follows {@code generation}. */
@@ -131,7 +151,7 @@ public final class BackupSeries {
   /** None of the incomplete generations may be in use. */
   void deleteIncompleteGenerations() throws IOException {
     for (Path directory : listDirectories()) {
-      if (!new BackupDirectory(directory).hasManifest()) {
+      if (!new BackupDirectory(directory).isComplete()) {
         new BackupDirectory(directory).deleteDirectory();
       }
     }
@@ -192,7 +212,7 @@ public final class BackupSeries {
     for (BackupDirectory directory : directories) {
       try {
         generations.add(new Generation(directory, directory.readManifest()));
-      } catch (DamagedManifestException _) {
+      } catch (IOException _) {
         // readGenerations reports it.
       }
     }
@@ -207,7 +227,7 @@ public final class BackupSeries {
   private List<BackupDirectory> listCompleteDirectories() throws IOException {
     return listDirectories().stream()
         .map(BackupDirectory::new)
-        .filter(BackupDirectory::hasManifest)
+        .filter(BackupDirectory::isComplete)
         .toList();
   }
 

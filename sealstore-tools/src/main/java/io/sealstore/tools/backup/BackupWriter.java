@@ -173,6 +173,7 @@ final class BackupWriter implements Closeable {
   BackupManifest commitThrough(LogEnd end) throws IOException, InterruptedException {
     BackupManifest manifest = syncThrough(end);
     directory.writeManifest(manifest);
+    directory.createCompletionMarker();
     return manifest;
   }
 
