@@ -1,0 +1,86 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.client.ClientConfig;
+import io.sealstore.tools.admin.ClusterAdmin;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The continuous backup of a log of version 0.2.0, whose id does not identify it. */
+class LegacySeriesTest {
+  /** A restore starts its log here in July 2026. */
+  private static final long RESTORED_OFFSET = 1L << 41;
+
+  @TempDir Path directory;
+  @TempDir Path series;
+  private ProcessCluster cluster;
+
+  @BeforeEach
+  void startLegacyCluster() throws Exception {
+    FormatSample sample =
+        FormatSample.extractArchive(
+            Path.of("src/test/resources/formats/version-2.tar.gz"), directory);
+    var topology = FormatSample.createTopology(/* gatewayCount= */ 1);
+    cluster = new ProcessCluster(directory, topology);
+    topology
+        .withBasePort(cluster.getBasePort())
+        .createConfig(sample.clusterId())
+        .save(cluster.getClusterFile());
+    cluster.startNodes();
+    cluster.runSubcommand("backup", "--to", series.resolve("generation-000000001")).assertSuccess();
+    Files.createFile(series.resolve("continuous.lock"));
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  @ExpectedToFail("restored-legacy-cluster-joins-series")
+  void refusesLogThatWasRestoredAfterBackup() throws Exception {
+    try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()))) {
+      admin.advanceOffsets(RESTORED_OFFSET, ProcessCluster.TIMEOUT);
+    }
+    trimLog();
+
+    assertThat(readBackupOutcome()).contains("holds a backup of another log");
+    assertThat(series.resolve("generation-000000001")).exists();
+  }
+
+  @Test
+  void startsGenerationAfterTrimOfSameLog() throws Exception {
+    trimLog();
+
+    assertThat(readBackupOutcome()).contains("generation-000000002 has");
+  }
+
+  private void trimLog() throws Exception {
+    cluster.runSubcommand("put", "seat", "a", "--value", "sold").assertSuccess();
+    cluster.runSubcommand("checkpoint").assertSuccess();
+  }
+
+  private String readBackupOutcome() throws Exception {
+    Path clusterFile = cluster.getClusterFile();
+    Process backup =
+        CommandResult.createCommand(
+                "backup", "--config", clusterFile, "--to", series, "--continuous", "--retention", 0)
+            .start();
+    try {
+      return backup
+          .errorReader()
+          .lines()
+          .filter(line -> line.contains("another log") || line.contains("lastPosition="))
+          .findFirst()
+          .orElseThrow();
+    } finally {
+      backup.destroyForcibly().waitFor();
+    }
+  }
+}
