@@ -10,7 +10,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The continuous backup of a log of version 0.2.0, whose id does not identify it. */
 class LegacySeriesTest {
@@ -43,7 +42,6 @@ class LegacySeriesTest {
   }
 
   @Test
-  @ExpectedToFail("restored-legacy-cluster-joins-series")
   void refusesLogThatWasRestoredAfterBackup() throws Exception {
     try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()))) {
       admin.advanceOffsets(RESTORED_OFFSET, ProcessCluster.TIMEOUT);

@@ -105,9 +105,12 @@ final class BackupWriter implements Closeable {
     }
   }
 
-  /** Compares the last entry of a backup with the log's, unless the log has trimmed it. */
+  /**
+   * Compares the last entry of a backup with the log's. If the log has trimmed it, only {@code end}
+   * can identify the log.
+   */
   static void checkLastEntry(
-      ClientConfig config, BackupDirectory directory, BackupManifest manifest)
+      ClientConfig config, BackupDirectory directory, BackupManifest manifest, LogEnd end)
       throws IOException, InterruptedException {
     long lastOffset = manifest.getLastOffset();
     if (lastOffset < Layout.FIRST_OFFSET) {
@@ -125,7 +128,9 @@ final class BackupWriter implements Closeable {
           });
       log.waitForOffset(lastOffset);
     } catch (TrimmedException _) {
-      // Only LogEnd.checkLog can identify this log.
+      if (end.mayBeLegacyRestoreAfter(manifest)) {
+        throw directory.createForeignLogException(manifest.clusterId());
+      }
     }
   }
 

@@ -2,9 +2,11 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.tools.admin.ClusterAdmin;
 import java.io.IOException;
+import java.time.Instant;
 
 /**
  * A position that includes every commit that was acknowledged until {@code timeMillis}. That is the
@@ -31,6 +33,22 @@ record LogEnd(long timeMillis, ClusterDigests digests, long logId) {
         || manifest.getLastPosition() > getPosition()) {
       throw directory.createForeignLogException(manifest.clusterId());
     }
+  }
+
+  /**
+   * All logs of version 0.2.0 have one id. Returns whether this is one, and has passed the offset
+   * at which a restore after the end of {@code manifest} would have started it.
+   */
+  boolean mayBeLegacyRestoreAfter(BackupManifest manifest) {
+    if (logId != LogIds.LEGACY) {
+      return false;
+    }
+    if (manifest.getLastPosition() < Layout.MIN_RESTORED_POSITION) {
+      return getPosition() >= Layout.MIN_RESTORED_POSITION;
+    }
+    long startOffset =
+        StartOffsets.convertToOffset(Instant.ofEpochMilli(manifest.lastTimeMillis()));
+    return manifest.getLastOffset() < startOffset && startOffset <= digests.offset();
   }
 
   long getPosition() {
