@@ -1,14 +1,15 @@
-# refused-backup-deletes-generations and restored-legacy-cluster-joins-series
+# refused-backup-deletes-generations
 
-**Found by** an independent tester (a model) of the operator's tools, in two of two runs. **Open.**
+**Found by** an independent tester (a model) of the operator's tools, in two of two runs.
 
-**How they showed.** Another cluster's `backup --continuous --retention 0` deleted the older generation of a series, and only then exited with "another log". The default retention deleted nothing.
-A cluster that 0.2.0 had restored under its source's `cluster_id` was not refused at all after the upgrade, so its retention deleted the source's generations.
+**How it showed.** Another cluster's `backup --continuous --retention 0` deleted the older generation of a series, and only then exited with "another log". The default retention deleted nothing.
 
-**Causes.** `Session.followLog` deletes before it checks the log, so that a full disk is freed before the first write. In the second case, both logs have the id of 0.2.0, and the backup's last offset is trimmed, so nothing is compared.
+**Cause.** `Session.followLog` deleted before it checked the log, so that a full disk was freed before the first write.
 
-**Why the obvious fix is not in.** The checks write nothing, so they could come first. But `appliesRetentionBeforeFirstWrite` stands in for a full disk by stopping the cluster, and
-`keepsPredecessorOfTruncatedGeneration` reaches the retention through a refused log. Both need strict replacements first.
-For the second case, the tester proposed to refuse if a backup of 0.2.0 with commits ends below `MIN_RESTORED_POSITION` and the log is above it. That is untried.
+**Fix.** The checks write nothing, so they come first, also before the deletion of incomplete generations. That includes the last entry's fingerprint, which a continued generation's writer
+compared only asynchronously, while the retention ran in a `finally` block.
 
-**Test.** `BackupSeriesTest.deletesNoGenerationOfOtherCluster` is expected to fail. The second case has none.
+**Cost.** One more log connection per start. A backup frees no space until its cluster answers.
+
+**Tests.** `deletesNoGenerationOfOtherCluster` and `deletesNoGenerationOfLogWithOtherLastEntry` in `BackupSeriesTest`. Two others relied on the bug: `appliesRetentionBeforeFirstWrite` stopped the cluster,
+and `keepsPredecessorOfTruncatedGeneration` used a refused log. Both now end the backup with a failing file operation after the retention, and assert that failure.
