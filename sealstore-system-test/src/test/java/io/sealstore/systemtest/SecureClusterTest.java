@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permissions and rotation on a cluster of processes with mutual TLS. */
 class SecureClusterTest {
@@ -169,6 +170,34 @@ class SecureClusterTest {
       runCommand("local", "start", "--dir", clusterDirectory).assertSuccess();
       assertThat(authorityFile).doesNotExist();
       assertThat(trustFile).hasContent(trustedAuthorities);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("add-authority-accepts-outdated-directory")
+  void addsNoAuthorityToTrustFileThatNodesDoNotUse(
+      @TempDir Path clusterDirectory, @TempDir Path copyDirectory) throws Exception {
+    try (var target = new ProcessCluster(clusterDirectory, LocalTopology.createDefault(0))) {
+      startWithTls(target);
+      Path clusterFile = Files.copy(target.getClusterFile(), copyDirectory.resolve("cluster.toml"));
+      Path trustFile =
+          Files.createDirectory(copyDirectory.resolve("credentials")).resolve("ca.crt");
+      String nodeAuthority = Files.readString(clusterDirectory.resolve("credentials/ca.crt"));
+      String untrustedAuthority = Files.readString(directory.resolve("credentials/ca.crt"));
+
+      for (String text : new String[] {untrustedAuthority, untrustedAuthority + nodeAuthority}) {
+        Files.writeString(trustFile, text);
+        runCommand("credentials", "add-authority", "--config", clusterFile)
+            .assertFailure("copy ca.crt from a node");
+        assertThat(trustFile).hasContent(text);
+      }
+
+      Files.writeString(trustFile, nodeAuthority);
+      runCommand("credentials", "add-authority", "--config", clusterFile).assertSuccess();
+
+      target.killNodes();
+      Files.delete(copyDirectory.resolve("authority.pem"));
+      runCommand("credentials", "add-authority", "--config", clusterFile).assertSuccess();
     }
   }
 
