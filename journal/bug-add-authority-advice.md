@@ -10,7 +10,7 @@
 **Fix.** Only the nodes have the `ca.crt` that is in force, so each error and the manual begin with copying theirs. A missing `ca.crt` counts as one without the key's authority.
 The error for a truncated `authority.pem` named no remedy, and now has that of a missing one.
 
-**Cost.** None. The commands work offline, so they cannot detect files that are all outdated together, or an outdated directory without a key.
-That is open as `add-authority-accepts-outdated-directory`, and `addsNoAuthorityToOutdatedDirectoryWithoutSigningKey` is expected to fail.
+**Cost.** None. Offline checks cannot detect files that are all outdated together, or an outdated directory without a key.
+That is [add-authority-accepts-outdated-directory](bug-add-authority-accepts-outdated-directory.md).
 
 **Tests.** `requestsTrustFileOfNodeForOutdatedDirectory` and `addsNoAuthorityToEmptiedDirectory` in `CredentialIssuerTest`. The first replaces a test that asserted the harmful remedy.

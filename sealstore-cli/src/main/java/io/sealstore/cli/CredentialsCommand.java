@@ -82,6 +82,7 @@ final class CredentialsCommand {
   static final class AddAuthority extends Subcommand {
     @Override
     List<Path> writeFiles(CredentialIssuer issuer) throws IOException {
+      issuer.checkTrustFileIfKeyIsMissing();
       return List.of(issuer.addAuthority());
     }
   }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permissions and rotation on a cluster of processes with mutual TLS. */
 class SecureClusterTest {
@@ -174,7 +173,6 @@ class SecureClusterTest {
   }
 
   @Test
-  @ExpectedToFail("add-authority-accepts-outdated-directory")
   void addsNoAuthorityToTrustFileThatNodesDoNotUse(
       @TempDir Path clusterDirectory, @TempDir Path copyDirectory) throws Exception {
     try (var target = new ProcessCluster(clusterDirectory, LocalTopology.createDefault(0))) {

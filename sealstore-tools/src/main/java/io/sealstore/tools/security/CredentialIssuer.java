@@ -16,10 +16,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.Principal;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -128,6 +130,32 @@ public final class CredentialIssuer {
           .map(name -> name.substring(0, name.length() - IDENTITY_FILE_SUFFIX.length()))
           .sorted()
           .toList();
+    }
+  }
+
+  /**
+   * Without the signing key, only the nodes can reveal an outdated file of authorities. Fails if
+   * nodes answer and none has the same authorities. A cluster whose certificates have expired
+   * cannot start, so no answer is required.
+   */
+  public void checkTrustFileIfKeyIsMissing() throws IOException {
+    if (Files.exists(authorityFile)) {
+      return;
+    }
+    Set<Principal> localNames =
+        Set.copyOf(
+            readTrustedCertificates().stream()
+                .map(X509Certificate::getSubjectX500Principal)
+                .toList());
+    List<Set<Principal>> replies =
+        config.nodes().parallelStream()
+            .map(node -> AuthorityProbe.fetchAuthorityNames(node.address()))
+            .filter(names -> !names.isEmpty())
+            .toList();
+    if (!replies.isEmpty() && !replies.contains(localNames)) {
+      throw new IllegalArgumentException(
+          "file=%s has other authorities than the running nodes; copy ca.crt from a node"
+              .formatted(trustFile));
     }
   }
 

@@ -97,7 +97,7 @@ class CredentialIssuerTest {
   }
 
   @Test
-  @ExpectedToFail("add-authority-accepts-outdated-directory: the command asks no node")
+  @ExpectedToFail("add-authority-accepts-outdated-directory: no node answers")
   void addsNoAuthorityToOutdatedDirectoryWithoutSigningKey() throws IOException {
     Files.writeString(directory.resolve("credentials/ca.crt"), earlierTrustedAuthorities);
     Files.delete(directory.resolve("authority.pem"));
