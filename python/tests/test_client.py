@@ -114,6 +114,16 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((record.expiry_time, absent_record, seat.value), (expiry_time, None, b""))
         self.assertAlmostEqual(seat.expiry_time.timestamp(), time.time() + 3600, delta=TIMEOUT_SECONDS)
 
+    @unittest.expectedFailure  # python-failed-put-drops-expiry
+    def test_keeps_expiry_after_failed_put(self):
+        def put_twice(transaction):
+            transaction.put(self.seat, "held", expiry_time)
+            self.assertRaises(TypeError, transaction.put, self.seat, None)
+
+        expiry_time = datetime(2100, 1, 1, tzinfo=timezone.utc)
+        self.client.run_transaction(put_twice)
+        self.assertEqual(self.client.get_records([self.seat])[0].expiry_time, expiry_time)
+
     def test_scans_several_pages_and_own_writes(self):
         keys = [self.create_key(f"row/{index:04}") for index in range(1005)]
         self.client.run_transaction(lambda tx: [tx.put(key, "free") for key in keys + [self.seat]])
