@@ -78,11 +78,12 @@ class Transaction:
 
     def put(self, key: Key, value: str | bytes, expiry: timedelta | datetime | None = None) -> None:
         """Writes a record. expiry is a time to live, or a time with a time zone."""
+        value_bytes = convert_to_bytes(value)
         if isinstance(expiry, datetime):
             self._expiry_fields[key] = {"expiryTimeMillis": str(convert_to_millis(expiry - EPOCH))}
         else:
             self._expiry_fields[key] = {} if expiry is None else {"timeToLiveMillis": str(convert_to_millis(expiry))}
-        self._written_values[key] = convert_to_bytes(value)
+        self._written_values[key] = value_bytes
 
     def delete(self, key: Key) -> None:
         self._written_values[key] = None

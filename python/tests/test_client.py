@@ -114,7 +114,6 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((record.expiry_time, absent_record, seat.value), (expiry_time, None, b""))
         self.assertAlmostEqual(seat.expiry_time.timestamp(), time.time() + 3600, delta=TIMEOUT_SECONDS)
 
-    @unittest.expectedFailure  # python-failed-put-drops-expiry
     def test_keeps_expiry_after_failed_put(self):
         def put_twice(transaction):
             transaction.put(self.seat, "held", expiry_time)

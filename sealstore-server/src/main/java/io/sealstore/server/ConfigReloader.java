@@ -114,6 +114,10 @@ final class ConfigReloader {
     checkUnchanged("roles", Set.copyOf(currentNode.roles()), Set.copyOf(nextNode.roles()));
     checkUnchanged("address", currentNode.address(), nextNode.address());
     checkUnchanged("listen_address", currentNode.listenAddress(), nextNode.listenAddress());
+    checkUnchanged("http_address", currentNode.httpAddress(), nextNode.httpAddress());
+    checkUnchanged(
+        "http_listen_address", currentNode.httpListenAddress(), nextNode.httpListenAddress());
+    checkUnchanged("data_directory", currentNode.dataDirectory(), nextNode.dataDirectory());
     var _ = newConfig.toClusterAddresses(); // Refuses new addresses that would need TLS.
     return newConfig;
   }

@@ -8,14 +8,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator changes the table of an existing node in the cluster file. */
 class ChangedNodeSettingsTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(value = "reload-ignores-node-settings", withExceptions = AssertionError.class)
   void refusesReloadOfSettingsThatOnlyStartReads() throws Exception {
     try (var cluster = ProcessCluster.startCluster(directory, /* tolerance= */ 0)) {
       String content = Files.readString(cluster.getClusterFile());
@@ -39,7 +37,6 @@ class ChangedNodeSettingsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "removed-role-blocks-recovery", withExceptions = AssertionError.class)
   void namesRemedyForMemberWithoutItsRole() throws Exception {
     try (var cluster = new ProcessCluster(directory, new LocalTopology(1, 0, 1, 1, 1, 1, 1))) {
       cluster.startNodes();
@@ -49,11 +46,9 @@ class ChangedNodeSettingsTest {
       Files.writeString(
           cluster.getClusterFile(), content.replaceFirst("(roles = \\[.)storage", "$1gateway"));
       cluster.killAndLaunchNodes();
-      cluster.waitUntilStatus(status -> status.get("problems").toString().contains("downNodes=[]"));
-      cluster.waitUntilStatus(status -> status.get("problems").toString().contains("Stripe 0"));
+      String remedy = "Give nodes=[storage-1] role=storage again";
+      cluster.waitUntilStatus(status -> status.get("problems").toString().contains(remedy));
 
-      assertThat(cluster.fetchStatus().get("problems").toString())
-          .contains("Give nodes=[storage-1] role=storage again");
       Files.writeString(cluster.getClusterFile(), content);
       cluster.killAndLaunchNodes();
       cluster.runSubcommand("status", "--wait").assertSuccess();

@@ -51,7 +51,7 @@ final class QuorumReporter {
     return cluster.listAwaitedSpareIds(monitor::findRunningMember);
   }
 
-  Problem describeMissingQuorum(String groupName, Group group) {
+  Problem describeMissingQuorum(String groupName, Role role, Group group) {
     List<String> downIds = listDownIds(group);
     return new Problem(
         "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted, or all members."
@@ -60,9 +60,26 @@ final class QuorumReporter {
                 downIds,
                 group.selectNodeIds(monitor::hasRestarted),
                 cluster.getLayout().getQuorumSize()),
-        downIds.stream().allMatch(cluster::isDeclaredLost)
-            ? "Wait until the restarted nodes have read their disks. If a disk hangs or stays full, or a node's log names an unreadable file, stop its node and run 'sealstore status' again."
-            : describeStart(downIds) + describeLossDeclaration());
+        findRoleRemedy(role, group).orElseGet(() -> describeQuorumRemedy(downIds)));
+  }
+
+  /** A member that runs without the role of its group is up, but never answers for the group. */
+  private Optional<String> findRoleRemedy(Role role, Group group) {
+    List<String> idsWithRole = cluster.getTopology().getNodeIds(role);
+    List<String> nodeIds =
+        group.selectNodeIds(
+            member -> monitor.isUp(member.nodeId()) && !idsWithRole.contains(member.nodeId()));
+    return nodeIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Give nodes=%s role=%s again in the cluster file, and stop and start all nodes. Drain a member before it loses that role."
+                .formatted(nodeIds, role.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private String describeQuorumRemedy(List<String> downIds) {
+    return downIds.stream().allMatch(cluster::isDeclaredLost)
+        ? "Wait until the restarted nodes have read their disks. If a disk hangs or stays full, or a node's log names an unreadable file, stop its node and run 'sealstore status' again."
+        : describeStart(downIds) + describeLossDeclaration();
   }
 
   /** Returns what the operator must do before the next epoch can start, if anything. */

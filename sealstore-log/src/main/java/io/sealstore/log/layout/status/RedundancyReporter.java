@@ -49,7 +49,8 @@ final class RedundancyReporter {
       findGroupProblem("The layout group", Role.LAYOUT, layout.layoutServers(), isRefused)
           .ifPresent(problems::add);
     } else {
-      problems.add(quorums.describeMissingQuorum("The layout group", layout.layoutServers()));
+      problems.add(
+          quorums.describeMissingQuorum("The layout group", Role.LAYOUT, layout.layoutServers()));
     }
     quorums.findMissingSpares().ifPresent(problems::add);
     for (int index = 0; index < layout.stripes().size(); index++) {

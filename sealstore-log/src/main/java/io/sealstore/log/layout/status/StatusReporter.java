@@ -128,7 +128,7 @@ public final class StatusReporter {
           stripe.selectNodeIds(member ->
               monitor.isUp(member.nodeId()) && monitor.getHealth(member.nodeId()).isDiskFull());
       if (!planner.hasStripeQuorum(stripe)) {
-        problems.add(quorums.describeMissingQuorum("Stripe " + index, stripe));
+        problems.add(quorums.describeMissingQuorum("Stripe " + index, Role.STORAGE, stripe));
       } else if (!fullIds.isEmpty() && !planner.hasDiskSpace(stripe)) {
         problems.add(
             new Problem(
