@@ -62,6 +62,10 @@ def create_refusal(status, error_code):
     return status, json.dumps({"error": error_code, "outcome": "not_applied", "message": ""}).encode()
 
 
+def deny_request(_):
+    return create_refusal(403, "permission_denied")
+
+
 class ClientTest(unittest.TestCase):
     def setUp(self):
         self.client = Client(URL, timeout_seconds=TIMEOUT_SECONDS)
@@ -583,6 +587,58 @@ class ClientTest(unittest.TestCase):
             for _ in range(2):
                 self.assertRaises(OutcomeUnknownError, add_payment)
             self.assertTrue(add_payment().is_duplicate)
+
+    def add_payment(self, client, timeout_seconds=TIMEOUT_SECONDS, receipt="receipt"):
+        return client.run_transaction(
+            lambda tx: (tx.add_to_counter(self.counter, 80), tx.set_stored_result(receipt)),
+            idempotency_key=IdempotencyKey(self.partition, lifetime=timedelta(hours=1)),
+            timeout_seconds=timeout_seconds,
+        )
+
+    def advance_clock(self, seconds):
+        read_clock = time.monotonic
+        patcher = mock.patch("time.monotonic", lambda: read_clock() + seconds)
+        patcher.start()
+        self.addCleanup(patcher.stop)
+
+    @unittest.expectedFailure  # short-repeat-hides-running-repeat
+    def test_remembers_commit_during_long_repeat_after_short_repeat(self):
+        def repeat_twice(forward):
+            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+            self.client.delete_idempotency_key(self.partition)
+            self.advance_clock(7200)
+            self.add_payment(client)
+            return forward()
+
+        client = self.connect_with_faults([drop_reply, deny_request, repeat_twice, deny_request])
+        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+        self.assertTrue(self.add_payment(client, timeout_seconds=86400).is_duplicate)
+        self.assertEqual(self.client.get_counter(self.counter), 80)
+
+    @unittest.expectedFailure  # repeat-after-key-expiry
+    def test_remembers_commit_until_each_overlapping_caller_has_answer(self):
+        def run_overlapping_call(_):
+            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+
+        client = self.connect_with_faults([run_overlapping_call, drop_reply] + [deny_request] * 3)
+        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+        self.advance_clock(2000)
+        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+        self.assertTrue(self.add_payment(client).is_duplicate)
+        self.client.delete_idempotency_key(self.partition)
+        self.advance_clock(2000)
+        self.assertTrue(self.add_payment(client).is_duplicate)
+        self.assertFalse(self.add_payment(client).is_duplicate)
+
+    @unittest.expectedFailure  # repeat-after-key-expiry
+    def test_returns_no_result_of_later_request_to_repeat_of_forgotten_commit(self):
+        client = self.connect_with_faults([drop_reply, deny_request, deny_request, lambda _: FORGOTTEN_REPLY])
+        for _ in range(2):
+            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+            self.advance_clock(2000)
+        self.client.delete_idempotency_key(self.partition)
+        self.add_payment(self.client, receipt="other")
+        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
 
     def test_commits_new_request_with_expired_key_although_lookup_fails(self):
         key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic

@@ -161,6 +161,57 @@ class SharedThreadRepeatScenarioTest {
         .isEqualTo(Optional.of(position));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-short-repeat-hides-running-repeat.md",
+      withExceptions = AssertionFailedError.class)
+  void remembersCommitDuringLongRepeatAfterShortRepeat() {
+    awaitUnknownId(sellSeat(first));
+    var longRepeat = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    awaitUnknownId(sellSeat(first));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    var lastRepeat = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    cluster.runFor(Duration.ofMillis(10));
+    replies.releaseMessages();
+
+    assertThat(cluster.waitForResult(longRepeat).kind()).isEqualTo(Kind.DUPLICATE);
+    assertThat(cluster.waitForResult(lastRepeat).kind()).isEqualTo(Kind.DUPLICATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-after-key-expiry.md",
+      withExceptions = AssertionFailedError.class)
+  void remembersCommitUntilEachOverlappingCallerHasAnswer() {
+    var firstCall = sellSeat(first);
+    awaitUnknownId(sellSeat(first));
+    awaitUnknownId(firstCall);
+    cluster.runFor(Duration.ofSeconds(3));
+    awaitUnknownId(sellSeat(first));
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-after-key-expiry.md",
+      withExceptions = AssertionFailedError.class)
+  void remembersCommitAfterAnswerToSequentialCallerOfSameClient() {
+    awaitUnknownId(sellSeat(first));
+    cluster.runFor(Duration.ofSeconds(3));
+    awaitUnknownId(sellSeat(first));
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+  }
+
   private String awaitUnknownId(CompletableFuture<?> call) {
     return cluster.waitForResult(
         call.handle((_, failure) -> ((OutcomeUnknownException) failure).getTransactionId()));
@@ -180,7 +231,12 @@ class SharedThreadRepeatScenarioTest {
 
   private static CompletableFuture<? extends TransactionResult<?>> sellSeat(
       AsyncSealstoreClient client, Precondition... preconditions) {
+    return sellSeat(client, OPTIONS, preconditions);
+  }
+
+  private static CompletableFuture<? extends TransactionResult<?>> sellSeat(
+      AsyncSealstoreClient client, TransactionOptions options, Precondition... preconditions) {
     return client.commitConditionally(
-        OPTIONS, List.of(preconditions), writes -> writes.put(Key.of("seat", "17"), new byte[1]));
+        options, List.of(preconditions), writes -> writes.put(Key.of("seat", "17"), new byte[1]));
   }
 }

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -209,6 +210,22 @@ class RepeatTest {
 
     assertThat(getFailure(result, NotAppliedException.class))
         .hasMessageContaining("INVALID_REQUEST");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-after-key-expiry.md",
+      withExceptions = AssertionError.class)
+  void returnsNoRecordOfUnidentifiedRequestAfterExpiryOfForgottenCommit() {
+    var key = IdempotencyKey.of("order").withLifetime(Duration.ofMillis(100));
+    loseCommit(SHORT_OPTIONS.withIdempotencyKey(key));
+
+    var repeat =
+        cluster.client.runTransaction(OPTIONS.withIdempotencyKey(key), RepeatTest::sellFreeSeat);
+    cluster.answerCommit(Verdict.UNKNOWN, 0, /* isFromLog= */ true);
+    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+
+    assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten()).isTrue();
   }
 
   @Test
