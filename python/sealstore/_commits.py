@@ -1,5 +1,6 @@
 """Commits under ids that the client knows beforehand, so that it can resolve a lost reply."""
 
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -17,13 +18,27 @@ ID_SEPARATOR = "-"
 
 @dataclass
 class UnknownCommit:
-    """A commit with an idempotency key. report_time is when a caller was last told that its outcome is unknown."""
+    """A commit with an idempotency key.
+
+    report_times_by_call has one entry for each caller without an answer: the time at which its last
+    call reported an unknown outcome, or infinity while that call is a running repeat.
+    """
 
     key: IdempotencyKey
     log_id: str
     stored_result_field: Json
     start_time: float
-    report_time: float
+    report_times_by_call: dict[object, float]
+
+    def record_repeat(self, call: object) -> None:
+        """A repeat does not show its caller, so it replaces the oldest report."""
+        self.report_times_by_call[call] = math.inf
+        for other_call, report_time in sorted(self.report_times_by_call.copy().items(), key=lambda item: item[1]):
+            if report_time < math.inf and self.report_times_by_call.pop(other_call, None) is not None:
+                return
+
+    def get_last_report_time(self) -> float:
+        return max(self.report_times_by_call.copy().values(), default=-math.inf)
 
     def is_of_request(self, key: IdempotencyKey) -> bool:
         values = (key.fingerprint, self.key.fingerprint)
@@ -59,7 +74,8 @@ class Committer:
                 deadline.wait_for_retry(error)
             except BaseException:
                 if key is not None:
-                    commit = UnknownCommit(key, id_reply["logId"], select_stored_result(request), start_time, time.monotonic())
+                    report_times = {object(): time.monotonic()}
+                    commit = UnknownCommit(key, id_reply["logId"], select_stored_result(request), start_time, report_times)
                     self._unknown_commits_by_id[transaction_id] = commit
                 raise
 
@@ -80,24 +96,26 @@ class Committer:
 
         find_duplicate reads the key. Raises OutcomeUnknownError rather than deny or repeat a commit that may have applied.
         """
-        start_time = time.monotonic()
-        commits = {}
+        start_time, call = time.monotonic(), object()
+        commits, outdated_ids = {}, []
         for transaction_id, commit in self._unknown_commits_by_id.copy().items():
-            if commit.has_lifetime_passed(commit.report_time, start_time):
+            if commit.has_lifetime_passed(commit.get_last_report_time(), start_time):
                 # This call is a new request, so the outcome of that commit is not its answer.
                 self._unknown_commits_by_id.pop(transaction_id, None)
                 if commit.is_of_request(key):
-                    with suppress(OutcomeUnknownError):
-                        self.resolve_outcome(transaction_id, deadline)
+                    outdated_ids.append(transaction_id)
             elif commit.is_of_request(key):
                 commits[transaction_id] = commit
                 # A concurrent call must not discard what this one is resolving.
-                commit.report_time = deadline.end_time
+                commit.record_repeat(call)
         try:
+            for transaction_id in outdated_ids:
+                with suppress(OutcomeUnknownError):
+                    self.resolve_outcome(transaction_id, deadline)
             reply = self._find_earlier_reply(commits, deadline, find_duplicate)
-        except OutcomeUnknownError:
+        except BaseException:
             for commit in commits.values():
-                commit.report_time = time.monotonic()
+                commit.report_times_by_call[call] = time.monotonic()
             self._unknown_commits_by_id.update(commits)
             raise
         for transaction_id in commits:

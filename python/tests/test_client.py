@@ -601,7 +601,6 @@ class ClientTest(unittest.TestCase):
         patcher.start()
         self.addCleanup(patcher.stop)
 
-    @unittest.expectedFailure  # short-repeat-hides-running-repeat
     def test_remembers_commit_during_long_repeat_after_short_repeat(self):
         def repeat_twice(forward):
             self.assertRaises(OutcomeUnknownError, self.add_payment, client)

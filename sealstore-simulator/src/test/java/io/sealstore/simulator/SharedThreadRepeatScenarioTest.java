@@ -162,9 +162,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-short-repeat-hides-running-repeat.md",
-      withExceptions = AssertionFailedError.class)
   void remembersCommitDuringLongRepeatAfterShortRepeat() {
     awaitUnknownId(sellSeat(first));
     var longRepeat = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));

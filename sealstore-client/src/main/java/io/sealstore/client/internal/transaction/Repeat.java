@@ -23,6 +23,7 @@ final class Repeat<T extends @Nullable Object> {
   private final Runnable start;
   private final CompletableFuture<TransactionResult<T>> result;
   private final long startNanos;
+  private final long callId;
 
   /** The earlier commits of this request that may have applied. */
   private final List<UnknownCommit> commits;
@@ -42,6 +43,7 @@ final class Repeat<T extends @Nullable Object> {
     this.start = start;
     this.result = result;
     this.startNanos = session.environment.getNanoTime();
+    this.callId = session.unresolvedCommits.createCallId();
     this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key, session.sessionId));
   }
 
@@ -76,14 +78,18 @@ final class Repeat<T extends @Nullable Object> {
       long startNanos,
       RuntimeException failure) {
     if (key != null && failure instanceof OutcomeUnknownException unknown) {
-      session.unresolvedCommits.addCommit(
+      var commit =
           new UnknownCommit(
               unknown.getTransactionId(),
               key,
               writes.getStoredResult(),
               session.sessionId,
-              startNanos,
-              session.environment.getNanoTime()));
+              startNanos);
+      commit.recordReport(
+          session.sessionId,
+          session.unresolvedCommits.createCallId(),
+          session.environment.getNanoTime());
+      session.unresolvedCommits.addCommit(commit);
     }
   }
 
@@ -108,13 +114,14 @@ final class Repeat<T extends @Nullable Object> {
     boolean isRepeat = commit.isRepeatedBy(session.sessionId, startNanos);
     if (isRepeat) {
       // A concurrent call must not discard what this one is resolving.
-      commit.recordReport(session.sessionId, startNanos + options.timeout().toNanos());
+      commit.recordRepeat(session.sessionId, callId);
     }
     return new OutcomeLookup(session, options, commit.transactionId)
         .startLookup()
         .handle((position, failure) -> {
           if (failure == null && position.isEmpty()) {
             commits.remove(commit);
+            recordAnswer(commit);
             session.unresolvedCommits.removeCommit(commit);
           } else if (!isRepeat) {
             commits.remove(commit);
@@ -229,7 +236,7 @@ final class Repeat<T extends @Nullable Object> {
 
   private void reportUnknownOutcome(@Nullable Throwable failure) {
     for (UnknownCommit commit : commits) {
-      commit.recordReport(session.sessionId, session.environment.getNanoTime());
+      commit.recordReport(session.sessionId, callId, session.environment.getNanoTime());
       // A concurrent repeat that got an answer has removed it.
       session.unresolvedCommits.removeCommit(commit);
       session.unresolvedCommits.addCommit(commit);

@@ -1,12 +1,15 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.client.IdempotencyKey;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A commit with an idempotency key whose call has ended with an unknown outcome. */
 final class UnknownCommit {
+  /** A caller that was told at {@code reportNanos} that the outcome is unknown, or that repeats. */
+  private record Caller(long sessionId, long reportNanos, boolean isRepeating) {}
+
   private static final int OVERHEAD_BYTES = 400;
 
   final String transactionId;
@@ -15,11 +18,8 @@ final class UnknownCommit {
   final long senderSessionId;
   private final long startNanos;
 
-  /**
-   * The sessions that wait for an answer. Each has the time at which it was last told that the
-   * outcome is unknown, or the deadline of its running repeat.
-   */
-  private final Map<Long, Long> reportNanosBySessionId = new TreeMap<>();
+  /** The callers that have no answer, by their last call. The oldest report is the first. */
+  private final Map<Long, Caller> callersByCallId = new LinkedHashMap<>(2);
 
   private boolean isAnswered;
 
@@ -29,30 +29,39 @@ final class UnknownCommit {
       IdempotencyKey key,
       byte @Nullable [] storedResult,
       long senderSessionId,
-      long startNanos,
-      long reportNanos) {
+      long startNanos) {
     this.transactionId = transactionId;
     this.key = key;
     this.storedResult = storedResult;
     this.startNanos = startNanos;
     this.senderSessionId = senderSessionId;
-    recordReport(senderSessionId, reportNanos);
   }
 
   /** Until one session has an answer, the repeats of all sessions resolve this commit. */
   boolean isOpenFor(long sessionId) {
-    return !isAnswered || reportNanosBySessionId.containsKey(sessionId);
+    return !isAnswered
+        || callersByCallId.values().stream().anyMatch(caller -> caller.sessionId() == sessionId);
   }
 
   /** Returns whether no other session waits for an answer. */
   boolean recordAnswer(long sessionId) {
     isAnswered = true;
-    reportNanosBySessionId.remove(sessionId);
-    return reportNanosBySessionId.isEmpty();
+    callersByCallId.values().removeIf(caller -> caller.sessionId() == sessionId);
+    return callersByCallId.isEmpty();
   }
 
-  void recordReport(long sessionId, long reportNanos) {
-    reportNanosBySessionId.put(sessionId, reportNanos);
+  /** A repeat does not show its caller, so it replaces the session's oldest report. */
+  void recordRepeat(long sessionId, long callId) {
+    callersByCallId.values().stream()
+        .filter(caller -> caller.sessionId() == sessionId && !caller.isRepeating())
+        .findFirst()
+        .ifPresent(callersByCallId.values()::remove);
+    callersByCallId.put(callId, new Caller(sessionId, 0, /* isRepeating= */ true));
+  }
+
+  void recordReport(long sessionId, long callId, long reportNanos) {
+    callersByCallId.remove(callId);
+    callersByCallId.put(callId, new Caller(sessionId, reportNanos, /* isRepeating= */ false));
   }
 
   boolean isOfOtherRequest(IdempotencyKey repeatKey) {
@@ -62,13 +71,15 @@ final class UnknownCommit {
   }
 
   /**
-   * A call that follows the last report by more than a lifetime is a new request. Once one session
-   * has an answer, only the reports to the caller's own session count.
+   * A call that follows the last report by more than a lifetime is a new request, unless a repeat
+   * is running. Once one session has an answer, only the reports to the caller's own session count.
    */
   boolean isRepeatedBy(long sessionId, long callStartNanos) {
-    return reportNanosBySessionId.entrySet().stream()
-        .filter(report -> !isAnswered || report.getKey() == sessionId)
-        .anyMatch(report -> callStartNanos - report.getValue() < key.lifetime().toNanos());
+    return callersByCallId.values().stream()
+        .filter(caller -> !isAnswered || caller.sessionId() == sessionId)
+        .anyMatch(caller ->
+            caller.isRepeating()
+                || callStartNanos - caller.reportNanos() < key.lifetime().toNanos());
   }
 
   boolean mayHaveExpired(long nowNanos) {

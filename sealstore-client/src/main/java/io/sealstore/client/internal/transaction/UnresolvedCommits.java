@@ -16,11 +16,16 @@ final class UnresolvedCommits {
   private final Map<String, List<UnknownCommit>> commitsByName = new LinkedHashMap<>();
 
   private final AtomicLong lastSessionId = new AtomicLong();
+  private long lastCallId;
   private long sizeBytes;
 
   /** Any thread may call this. */
   long createSessionId() {
     return lastSessionId.incrementAndGet();
+  }
+
+  long createCallId() {
+    return ++lastCallId;
   }
 
   void addCommit(UnknownCommit commit) {
