@@ -8,8 +8,14 @@ B ends as unknown, and then the repeat does. The repeat's id names only A, so it
 **Cause.** The fix of [java-repeat-names-other-commit](bug-java-repeat-names-other-commit.md) is incomplete. A commit is registered only when its call ends,
 and `Repeat` and `resolve_earlier_commits` list the commits once, at the repeat's start.
 
-**Open.** No fix was attempted, for lack of time to test one.
+**Fix.** A client registers each call with a key from its start. A repeat lists the ids when it fails: those of unknown commits, of running calls,
+and of an overlapping call that has committed meanwhile. Java does not reuse the slot of such a commit, so that a lookup still finds it.
 
-**Proposed fix.** List the commits again when the repeat reports. That still omits a call that is running then, so a complete fix registers each commit with a key when it is sent.
+**Wrong guess.** Registering a commit when it is sent is not enough. If B gets its acknowledgement before the repeat fails, it is neither running nor unknown.
 
-**Tests.** `SharedThreadRepeatScenarioTest.resolvesCallThatEndsDuringRepeatByIdOfRepeat` and `test_resolves_running_call_by_id_of_repeat` are expected to fail. In the second, B outlasts the repeat.
+**Limit.** A call that is still running can send another commit after the repeat has failed. Only its own answer covers that one.
+
+**Cost.** A map entry for each running call with a key, and a slot for each commit that overlaps with another call of its request. It was not measured.
+
+**Tests.** In `SharedThreadRepeatScenarioTest`, `resolvesCallThatEndsDuringRepeatByIdOfRepeat` and `resolvesSuccessfulOverlappingCallByIdOfRepeat`.
+In Python, `test_resolves_running_call_by_id_of_repeat` and `test_resolves_successful_overlapping_call_by_id_of_repeat`. `joined_id_model.pml` has a mutant for each omission.

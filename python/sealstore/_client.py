@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
 
-from ._commits import Committer
+from ._commits import Call, Committer
 from ._contention import Contender, is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways, create_tls_context
@@ -143,14 +143,15 @@ class Client:
         unknown, so its answer holds for those too.
         """
         deadline = Deadline(self._timeout_seconds if timeout_seconds is None else timeout_seconds)
-        if idempotency_key is not None:
-            key, empty_attempt = idempotency_key, Transaction(self._gateways, self._known_log, deadline)
-            reply = self._committer.resolve_earlier_commits(
-                key, deadline, lambda: self._validate_reads(empty_attempt, key, {}, deadline)
-            )
-            if reply is not None:
-                return decode_result(reply, cast(T, None))
-        outcome = self._run_attempts(function, idempotency_key, deadline)
+        with self._committer.register_call(idempotency_key) as call:
+            if idempotency_key is not None:
+                key, empty_attempt = idempotency_key, Transaction(self._gateways, self._known_log, deadline)
+                reply = self._committer.resolve_earlier_commits(
+                    call, key, deadline, lambda: self._validate_reads(empty_attempt, key, {}, deadline)
+                )
+                if reply is not None:
+                    return decode_result(reply, cast(T, None))
+            outcome = self._run_attempts(function, call, deadline)
         if isinstance(outcome, BaseException):
             raise outcome
         return outcome
@@ -164,15 +165,15 @@ class Client:
         return self._committer.resolve_outcome(transaction_id, Deadline(self._timeout_seconds))
 
     def _run_attempts(
-        self, function: Callable[[Transaction], T], key: IdempotencyKey | None, deadline: Deadline
+        self, function: Callable[[Transaction], T], call: Call, deadline: Deadline
     ) -> Result[T] | BaseException:
         """Returns the result, or the exception that follows from current reads."""
-        contender = Contender(self._gateways, deadline, key)
+        contender = Contender(self._gateways, deadline, call.key)
         conflict_keys: set[Key | None] = set()
         while True:
             transaction = Transaction(self._gateways, self._known_log, deadline, conflict_keys)
             try:
-                return self._run_attempt(function, transaction, contender, key, deadline)
+                return self._run_attempt(function, transaction, contender, call, deadline)
             except NotAppliedError as error:
                 if error.reason not in CONFLICT_REASONS and not is_queue_refusal(error):
                     raise
@@ -184,10 +185,10 @@ class Client:
         function: Callable[[Transaction], T],
         transaction: Transaction,
         contender: Contender,
-        key: IdempotencyKey | None,
+        call: Call,
         deadline: Deadline,
     ) -> Result[T] | BaseException:
-        start_time = time.monotonic()
+        key, start_time = call.key, time.monotonic()
         value, failure, reply = cast(T, None), None, None
         try:
             value = function(transaction)
@@ -204,7 +205,7 @@ class Client:
             request = {"conditions": transaction._encode_conditions(), **writes, **encode_idempotency_key(key)}
             try:
                 request |= contender.encode_reservation()
-                reply = self._committer.commit_writes(request, transaction._log_id, key, deadline)
+                reply = self._committer.commit_writes(request, transaction._log_id, call, deadline)
             except NotAppliedError as error:
                 if error.reason not in INVALID_WRITE_REASONS:
                     raise

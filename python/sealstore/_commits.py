@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from ._contention import is_queue_refusal
@@ -16,6 +16,25 @@ from ._values import IdempotencyKey, Json
 ID_SEPARATOR = "-"
 
 
+@dataclass(eq=False)
+class Call:
+    """A call of run_transaction. A failed repeat of its request names both ids.
+
+    open_id is that of its own commit, unless that is known to have no effect. overlapping_commit_id
+    is the one with which another call of the same request has committed meanwhile.
+    """
+
+    key: IdempotencyKey | None
+    open_id: str | None = None
+    overlapping_commit_id: str | None = None
+
+    def is_of_request(self, key: IdempotencyKey) -> bool:
+        if self.key is None or key.name != self.key.name:
+            return False
+        values = (key.fingerprint, self.key.fingerprint)
+        return len({value.encode() if isinstance(value, str) else value for value in values if value is not None}) < 2
+
+
 @dataclass
 class UnknownCommit:
     """A commit with an idempotency key.
@@ -24,13 +43,14 @@ class UnknownCommit:
     call reported an unknown outcome, or infinity while that call is a running repeat.
     """
 
+    call: Call
     key: IdempotencyKey
     log_id: str
     stored_result_field: Json
     start_time: float
-    report_times_by_call: dict[object, float]
+    report_times_by_call: dict[Call, float]
 
-    def record_repeat(self, call: object) -> None:
+    def record_repeat(self, call: Call) -> None:
         """A repeat does not show its caller, so it replaces the oldest report."""
         self.report_times_by_call[call] = math.inf
         for other_call, report_time in sorted(self.report_times_by_call.copy().items(), key=lambda item: item[1]):
@@ -39,11 +59,6 @@ class UnknownCommit:
 
     def get_last_report_time(self) -> float:
         return max(self.report_times_by_call.copy().values(), default=-math.inf)
-
-    def is_of_request(self, key: IdempotencyKey) -> bool:
-        values = (key.fingerprint, self.key.fingerprint)
-        fingerprints = {value.encode() if isinstance(value, str) else value for value in values if value is not None}
-        return key.name == self.key.name and len(fingerprints) < 2
 
     def has_lifetime_passed(self, since_time: float, now_time: float) -> bool:
         return now_time - since_time >= self.key.lifetime.total_seconds()
@@ -59,23 +74,39 @@ class Committer:
         self._gateways = gateways
         self._known_log = known_log
         self._unknown_commits_by_id: dict[str, UnknownCommit] = {}
+        self._running_calls: set[Call] = set()
 
-    def commit_writes(self, request: Json, read_log_id: str | None, key: IdempotencyKey | None, deadline: Deadline) -> Json:
+    @contextmanager
+    def register_call(self, key: IdempotencyKey | None) -> Iterator[Call]:
+        call = Call(key)
+        try:
+            self._running_calls.add(call)
+            yield call
+        finally:
+            self._running_calls.discard(call)
+
+    def commit_writes(self, request: Json, read_log_id: str | None, call: Call, deadline: Deadline) -> Json:
+        key = call.key
         while True:
             start_time = time.monotonic()
             id_reply = self._gateways.send_request("transaction-id", {}, deadline)
             self._known_log.check_id(read_log_id, id_reply["logId"])
-            transaction_id = str(id_reply["transactionId"])
+            transaction_id = call.open_id = str(id_reply["transactionId"])
             try:
-                return self._send_commit(request | {"transactionId": transaction_id}, deadline)
+                reply = self._send_commit(request | {"transactionId": transaction_id}, deadline)
+                if key is not None and not reply["duplicate"]:
+                    for other_call in self._list_calls(key):
+                        other_call.overlapping_commit_id = transaction_id
+                return reply
             except NotAppliedError as error:
+                call.open_id = None
                 if error.reason not in TRANSIENT_REASONS or is_queue_refusal(error):
                     raise
                 deadline.wait_for_retry(error)
             except BaseException:
                 if key is not None:
-                    report_times = {object(): time.monotonic()}
-                    commit = UnknownCommit(key, id_reply["logId"], select_stored_result(request), start_time, report_times)
+                    report_times = {call: time.monotonic()}
+                    commit = UnknownCommit(call, key, id_reply["logId"], select_stored_result(request), start_time, report_times)
                     self._unknown_commits_by_id[transaction_id] = commit
                 raise
 
@@ -90,21 +121,21 @@ class Committer:
         return int(reply["position"]) if reply["committed"] else None
 
     def resolve_earlier_commits(
-        self, key: IdempotencyKey, deadline: Deadline, find_duplicate: Callable[[], Json | None]
+        self, call: Call, key: IdempotencyKey, deadline: Deadline, find_duplicate: Callable[[], Json | None]
     ) -> Json | None:
         """Ends the commits with key whose outcomes were unknown. Returns the reply of a duplicate, if the call is one.
 
         find_duplicate reads the key. Raises OutcomeUnknownError rather than deny or repeat a commit that may have applied.
         """
-        start_time, call = time.monotonic(), object()
+        start_time = time.monotonic()
         commits, outdated_ids = {}, []
         for transaction_id, commit in self._unknown_commits_by_id.copy().items():
             if commit.has_lifetime_passed(commit.get_last_report_time(), start_time):
                 # This call is a new request, so the outcome of that commit is not its answer.
                 self._unknown_commits_by_id.pop(transaction_id, None)
-                if commit.is_of_request(key):
+                if commit.call.is_of_request(key):
                     outdated_ids.append(transaction_id)
-            elif commit.is_of_request(key):
+            elif commit.call.is_of_request(key):
                 commits[transaction_id] = commit
                 # A concurrent call must not discard what this one is resolving.
                 commit.record_repeat(call)
@@ -113,14 +144,33 @@ class Committer:
                 with suppress(OutcomeUnknownError):
                     self.resolve_outcome(transaction_id, deadline)
             reply = self._find_earlier_reply(commits, deadline, find_duplicate)
-        except BaseException:
+        except BaseException as error:
             for commit in commits.values():
                 commit.report_times_by_call[call] = time.monotonic()
             self._unknown_commits_by_id.update(commits)
+            if isinstance(error, OutcomeUnknownError):
+                joined_id = self._join_open_ids(error, key, commits)
+                if joined_id != error.transaction_id:
+                    raise OutcomeUnknownError(str(error), joined_id) from error
             raise
         for transaction_id in commits:
             self._unknown_commits_by_id.pop(transaction_id, None)
         return reply
+
+    def _list_calls(self, key: IdempotencyKey) -> list[Call]:
+        """Returns the running calls of the request, and those with an unknown outcome, which a call gets before it ends."""
+        calls = [*self._running_calls.copy(), *(commit.call for commit in self._unknown_commits_by_id.copy().values())]
+        return [call for call in calls if call.is_of_request(key)]
+
+    def _join_open_ids(self, error: OutcomeUnknownError, key: IdempotencyKey, commits: dict[str, UnknownCommit]) -> str:
+        """error names those of commits that may have applied. The calls that overlap with them add their ids."""
+        other_ids = {
+            transaction_id
+            for call in self._list_calls(key)
+            for transaction_id in (call.open_id, call.overlapping_commit_id)
+            if transaction_id is not None and transaction_id not in commits
+        }
+        return ID_SEPARATOR.join([str(error.transaction_id), *sorted(other_ids)])
 
     def _find_earlier_reply(
         self,

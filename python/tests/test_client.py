@@ -547,7 +547,6 @@ class ClientTest(unittest.TestCase):
         position = self.client.resolve_outcome(failure.exception.transaction_id)
         self.assertEqual(position, self.client.get_records([self.seat])[0].version)
 
-    @unittest.expectedFailure  # joined-id-omits-running-call
     def test_resolves_running_call_by_id_of_repeat(self):
         def sell_seat_after_overlapping_call(tx):
             self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)
@@ -567,6 +566,14 @@ class ClientTest(unittest.TestCase):
         client = self.connect_with_faults([lambda _: None, refuse_lookup, repeat_during_commit, refuse_lookup, refuse_lookup])
         self.assertRaises(OutcomeUnknownError, client.run_transaction, sell_seat_after_overlapping_call, idempotency_key=key)
         self.assertEqual(self.client.resolve_outcome(repeat_ids[0]), self.client.get_records([self.seat])[0].version)
+
+    def test_resolves_successful_overlapping_call_by_id_of_repeat(self):
+        results = []
+        client = self.connect_with_faults([lambda _: results.append(self.add_payment(client)), None, deny_request, deny_request])
+        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+        with self.assertRaises(OutcomeUnknownError) as failure:
+            self.add_payment(client)
+        self.assertEqual(self.client.resolve_outcome(failure.exception.transaction_id), results[0].position)
 
     def test_remembers_unknown_commit_during_repeat_beside_other_call(self):
         def run_other_call_after_lifetime(_):

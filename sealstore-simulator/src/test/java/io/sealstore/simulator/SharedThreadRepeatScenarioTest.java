@@ -143,9 +143,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-joined-id-omits-running-call.md",
-      withExceptions = AssertionFailedError.class)
   void resolvesCallThatEndsDuringRepeatByIdOfRepeat() {
     var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
     cluster.runFor(OPTIONS.timeout().dividedBy(2));
@@ -159,6 +156,31 @@ class SharedThreadRepeatScenarioTest {
     var position = cluster.waitForResult(second.resolveOutcome(OPTIONS, saleId)).orElseThrow();
     assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, repeatId)))
         .isEqualTo(Optional.of(position));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void resolvesSuccessfulOverlappingCallByIdOfRepeat(boolean endsBeforeRepeat) {
+    var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
+    cluster.runFor(OPTIONS.timeout().dividedBy(2));
+    var sale = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    awaitUnknownId(refusedCall);
+    MessageRule heldReplies = replies;
+    if (endsBeforeRepeat) {
+      replies.releaseMessages();
+      cluster.waitForResult(sale);
+      heldReplies = cluster.holdMessages(CommitReply.class);
+    }
+
+    String repeatId = awaitUnknownId(sellSeat(first));
+
+    heldReplies.releaseMessages();
+    var position = cluster.waitForResult(sale).position();
+    // This commit must not reuse the slot of the sale.
+    cluster.waitForResult(
+        first.commitConditionally(
+            TransactionOptions.DEFAULT, List.of(), writes -> writes.delete(Key.of("seat", "18"))));
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, repeatId))).contains(position);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.sealstore.simulator.workload;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
@@ -285,11 +284,14 @@ public final class Workload {
         endOperation(operation, "not_applied_" + notApplied.getReason());
       }
       case OutcomeUnknownException unknown
-          when unknownOperationsById
-              .keySet()
-              .containsAll(PrintableIds.splitId(unknown.getTransactionId())) -> {
+          when unknownOperationsById.containsKey(
+              PrintableIds.splitId(unknown.getTransactionId()).get(0)) -> {
         for (String id : PrintableIds.splitId(unknown.getTransactionId())) {
-          history.reportUndecidedRepeat(operation, requireNonNull(unknownOperationsById.get(id)));
+          // The other ids are those of overlapping calls that are running or have committed.
+          Operation first = unknownOperationsById.get(id);
+          if (first != null) {
+            history.reportUndecidedRepeat(operation, first);
+          }
         }
         endOperation(operation, "earlier_outcome_unknown");
       }

@@ -80,6 +80,14 @@ final class Commit extends Request {
 
   private boolean isRefreshed;
 
+  /** The record that was sent, unless it is known to have no effect. */
+  private @Nullable TransactionRecord openRecord;
+
+  /** A later sequence in the slot would replace the row that a lookup needs. */
+  private boolean isSlotRetained;
+
+  private @Nullable RunningCall call;
+
   /** The id that the caller has fixed, or null for one in a slot of the session. */
   private PrintableIds.@Nullable ParsedId fixedId;
 
@@ -96,6 +104,14 @@ final class Commit extends Request {
     this.writes = writes;
     this.contention = contention;
     this.listener = listener;
+  }
+
+  /** Makes this the last commit of {@code call}, which is null without an idempotency key. */
+  void bindCall(@Nullable RunningCall call) {
+    this.call = call;
+    if (call != null) {
+      call.setOpenIdSupplier(this::retainOpenId);
+    }
   }
 
   /** Commits without reads, if {@code conditions} hold. */
@@ -141,6 +157,15 @@ final class Commit extends Request {
       // An origin below the client table's evicted position would make the verdict UNKNOWN.
       selectOrigin();
     }
+  }
+
+  /** Returns the id of the record that has applied or may apply, or null, for a later lookup. */
+  private @Nullable String retainOpenId() {
+    if (openRecord == null) {
+      return null;
+    }
+    isSlotRetained = true;
+    return PrintableIds.formatId(openRecord, logId);
   }
 
   /** Returns the exception for an {@code OUT_OF_BOUNDS} or {@code MEMORY_FULL} outcome. */
@@ -261,6 +286,9 @@ final class Commit extends Request {
         session.recordRecentPosition(
             Position.getSnapshotAt(Position.getOffset(outcome.position())));
       }
+      if (outcome.verdict() == Verdict.COMMITTED && call != null) {
+        session.unresolvedCommits.recordCommit(call);
+      }
       releaseSlot(record.id());
       if (canRefresh(reply)) {
         record = null;
@@ -353,6 +381,7 @@ final class Commit extends Request {
       listener.handleFailure(limitFailure);
       return;
     }
+    openRecord = record;
     conditions = IdempotencyRecords.bindOrigin(conditions, originPosition);
     session.lastCommit.prepareCommit(id.sequence(), writes);
     forgetUnansweredCopies();
@@ -360,7 +389,8 @@ final class Commit extends Request {
   }
 
   private void releaseSlot(TransactionId id) {
-    if (fixedId == null) {
+    openRecord = null;
+    if (fixedId == null && !isSlotRetained) {
       session.releaseSlot(id.slot());
     }
   }

@@ -57,6 +57,7 @@ final class ConditionalCommit implements Commit.Listener {
   private final List<Retry> retries = new ArrayList<>();
   private Retry.Cause lastCause = Retry.Cause.CONFLICT;
   private long lastCauseHash;
+  private @Nullable RunningCall runningCall;
 
   /** Whether the log has decided the fixed id, so that another attempt would get that verdict. */
   private boolean isFixedIdDecided;
@@ -108,7 +109,8 @@ final class ConditionalCommit implements Commit.Listener {
               earlierCommitId,
               "the id is that of an earlier commit, which is not sent again; resolve its outcome"));
     }
-    Repeat.startCall(session, options, idempotencyKey, this::checkCallerPositions, result);
+    runningCall = Repeat.registerCall(session, idempotencyKey, result);
+    Repeat.startCall(session, options, runningCall, this::checkCallerPositions, result);
     return fixedId == null
         ? result
         : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
@@ -178,8 +180,7 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleFailure(RuntimeException failure) {
     contender.abandonTurn();
-    Repeat.recordFailure(
-        session, idempotencyKey, writes, deadlineNanos - options.timeout().toNanos(), failure);
+    Repeat.recordFailure(session, runningCall, writes, failure);
     if (idempotencyKey != null
         && failure instanceof NotAppliedException refusal
         && (refusal.getReason() == Reason.DISK_FULL || refusal.getReason() == Reason.MEMORY_FULL)) {
@@ -356,6 +357,7 @@ final class ConditionalCommit implements Commit.Listener {
   private void sendCommit() {
     var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
     var commit = new Commit(session, options.priority(), deadlineNanos, writes, contention, this);
+    commit.bindCall(runningCall);
     boolean isBarrierFirst = options.readMode() == ReadMode.BARRIER;
     if (fixedId == null) {
       commit.commitWithConditions(conditions, isBarrierFirst);

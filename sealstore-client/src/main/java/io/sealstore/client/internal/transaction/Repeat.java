@@ -8,6 +8,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Repeat<T extends @Nullable Object> {
   private final Session session;
   private final TransactionOptions options;
+  private final RunningCall call;
   private final IdempotencyKey key;
   private final Runnable start;
   private final CompletableFuture<TransactionResult<T>> result;
@@ -34,12 +36,13 @@ final class Repeat<T extends @Nullable Object> {
   private Repeat(
       Session session,
       TransactionOptions options,
-      IdempotencyKey key,
+      RunningCall call,
       Runnable start,
       CompletableFuture<TransactionResult<T>> result) {
     this.session = session;
     this.options = options;
-    this.key = key;
+    this.call = call;
+    this.key = call.key;
     this.start = start;
     this.result = result;
     this.startNanos = session.environment.getNanoTime();
@@ -47,44 +50,58 @@ final class Repeat<T extends @Nullable Object> {
     this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key, session.sessionId));
   }
 
+  /** Returns the call with {@code key}, which runs until {@code result}, or null without a key. */
+  static @Nullable RunningCall registerCall(
+      Session session, @Nullable IdempotencyKey key, CompletableFuture<?> result) {
+    if (key == null) {
+      return null;
+    }
+    var call = new RunningCall(key, session.sessionId, session.environment.getNanoTime());
+    RunningCalls calls = session.unresolvedCommits.runningCalls;
+    session.dispatcher.dispatchTask(() -> calls.addCall(call), result);
+    var unused =
+        result.handle((value, failure) -> {
+          session.dispatcher.dispatchTask(() -> calls.removeCall(call), result);
+          return null;
+        });
+    return call;
+  }
+
   /**
-   * Runs {@code start} on the environment's thread if no earlier commit of the request with {@code
-   * key} holds that key or can take effect. Otherwise it completes {@code result} as a duplicate,
+   * Runs {@code start} on the environment's thread if no earlier commit of the request of {@code
+   * call} holds its key or can take effect. Otherwise it completes {@code result} as a duplicate,
    * or with the unknown outcome of that commit.
    */
   static <T extends @Nullable Object> void startCall(
       Session session,
       TransactionOptions options,
-      @Nullable IdempotencyKey key,
+      @Nullable RunningCall call,
       Runnable start,
       CompletableFuture<TransactionResult<T>> result) {
     session.dispatcher.dispatchTask(
         () -> {
-          if (key == null
-              || session.unresolvedCommits.listCommits(key, session.sessionId).isEmpty()) {
+          if (call == null
+              || session.unresolvedCommits.listCommits(call.key, session.sessionId).isEmpty()) {
             start.run();
           } else {
-            new Repeat<T>(session, options, key, start, result).resolveCommits();
+            new Repeat<T>(session, options, call, start, result).resolveCommits();
           }
         },
         result);
   }
 
-  /** Remembers the commit of a call that began at {@code startNanos}, if its outcome is unknown. */
+  /** Remembers the commit of {@code call}, if its outcome is unknown. */
   static void recordFailure(
-      Session session,
-      @Nullable IdempotencyKey key,
-      WriteBuffer writes,
-      long startNanos,
-      RuntimeException failure) {
-    if (key != null && failure instanceof OutcomeUnknownException unknown) {
+      Session session, @Nullable RunningCall call, WriteBuffer writes, RuntimeException failure) {
+    if (call != null && failure instanceof OutcomeUnknownException unknown) {
       var commit =
           new UnknownCommit(
               unknown.getTransactionId(),
-              key,
+              call.key,
               writes.getStoredResult(),
               session.sessionId,
-              startNanos);
+              call.startNanos);
+      commit.setOverlappingCommitId(call.getOverlappingCommitId());
       commit.recordReport(
           session.sessionId,
           session.unresolvedCommits.createCallId(),
@@ -211,9 +228,19 @@ final class Repeat<T extends @Nullable Object> {
   private String joinOpenIds() {
     List<UnknownCommit> ownCommits =
         commits.stream().filter(commit -> commit.senderSessionId == session.sessionId).toList();
-    List<UnknownCommit> namedCommits = ownCommits.isEmpty() ? commits : ownCommits;
-    return PrintableIds.joinIds(
-        namedCommits.stream().map(commit -> commit.transactionId).distinct().toList());
+    List<UnknownCommit> namedCommits = new ArrayList<>(ownCommits.isEmpty() ? commits : ownCommits);
+    namedCommits.addAll(session.unresolvedCommits.listOwnCommits(key, session.sessionId));
+    List<@Nullable String> ids = new ArrayList<>();
+    for (UnknownCommit commit : namedCommits) {
+      ids.add(commit.transactionId);
+      ids.add(commit.getOverlappingCommitId());
+    }
+    ids.add(call.getOverlappingCommitId());
+    for (RunningCall other :
+        session.unresolvedCommits.runningCalls.listCalls(key, session.sessionId)) {
+      ids.add(other.retainOpenId());
+    }
+    return PrintableIds.joinIds(ids.stream().filter(Objects::nonNull).distinct().toList());
   }
 
   private void reportFailedLookup(@Nullable Throwable failure) {
@@ -231,7 +258,15 @@ final class Repeat<T extends @Nullable Object> {
         isForgotten
             ? "the cluster has forgotten it, and "
             : "it is unknown whether this call repeats it, because its key cannot be read: ";
-    reportUnknownOutcome(new OutcomeUnknownException(joinOpenIds(), prefix + detail, isForgotten));
+    String joinedId = joinOpenIds();
+    // Unlike a forgotten commit, that of an overlapping call may still take effect.
+    boolean areAllLookedUp =
+        commits.stream()
+            .map(commit -> commit.transactionId)
+            .toList()
+            .containsAll(PrintableIds.splitId(joinedId));
+    reportUnknownOutcome(
+        new OutcomeUnknownException(joinedId, prefix + detail, isForgotten && areAllLookedUp));
   }
 
   private void reportUnknownOutcome(@Nullable Throwable failure) {

@@ -54,6 +54,7 @@ final class TransactionRunner<T extends @Nullable Object>
   private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
   private @Nullable VersionedRecord idempotencyRecord;
 
+  private @Nullable RunningCall runningCall;
   private @Nullable CommitReply conflictReply;
   private @Nullable StageWait stageWait;
   private @Nullable T functionValue;
@@ -95,7 +96,8 @@ final class TransactionRunner<T extends @Nullable Object>
           }
           return null;
         });
-    Repeat.startCall(session, options, options.idempotencyKey(), this::startAttempt, earlierResult);
+    runningCall = Repeat.registerCall(session, options.idempotencyKey(), result);
+    Repeat.startCall(session, options, runningCall, this::startAttempt, earlierResult);
     return result;
   }
 
@@ -155,12 +157,7 @@ final class TransactionRunner<T extends @Nullable Object>
   public void handleFailure(RuntimeException failure) {
     contender.abandonTurn();
     if (!(failure instanceof NotAppliedException notApplied)) {
-      Repeat.recordFailure(
-          session,
-          options.idempotencyKey(),
-          attempt.writes,
-          deadlineNanos - options.timeout().toNanos(),
-          failure);
+      Repeat.recordFailure(session, runningCall, attempt.writes, failure);
       failTransaction(failure);
     } else if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
       snapshotPolicy.requireBarrier();
@@ -372,6 +369,7 @@ final class TransactionRunner<T extends @Nullable Object>
     var contention = new Contention(contender.getReservationId(), !canRetry());
     var commit =
         new Commit(session, options.priority(), deadlineNanos, attempt.writes, contention, this);
+    commit.bindCall(runningCall);
     if (!attempt.hasSnapshot()) {
       commit.commitWithConditions(List.of(), /* isBarrierFirst= */ false);
       return;

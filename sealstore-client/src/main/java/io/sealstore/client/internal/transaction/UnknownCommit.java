@@ -23,6 +23,9 @@ final class UnknownCommit {
 
   private boolean isAnswered;
 
+  /** As in {@link RunningCall}. */
+  private @Nullable String overlappingCommitId;
+
   /** The call began at {@code startNanos}, so the key expires no earlier than a lifetime later. */
   UnknownCommit(
       String transactionId,
@@ -35,6 +38,14 @@ final class UnknownCommit {
     this.storedResult = storedResult;
     this.startNanos = startNanos;
     this.senderSessionId = senderSessionId;
+  }
+
+  @Nullable String getOverlappingCommitId() {
+    return overlappingCommitId;
+  }
+
+  void setOverlappingCommitId(@Nullable String commitId) {
+    overlappingCommitId = commitId;
   }
 
   /** Until one session has an answer, the repeats of all sessions resolve this commit. */
@@ -65,9 +76,7 @@ final class UnknownCommit {
   }
 
   boolean isOfOtherRequest(IdempotencyKey repeatKey) {
-    return key.fingerprint().isPresent()
-        && repeatKey.fingerprint().isPresent()
-        && !key.fingerprint().equals(repeatKey.fingerprint());
+    return Fingerprints.areDifferent(key, repeatKey);
   }
 
   /**

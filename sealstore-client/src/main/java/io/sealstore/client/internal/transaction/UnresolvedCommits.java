@@ -15,6 +15,7 @@ final class UnresolvedCommits {
   /** The oldest name is the first. */
   private final Map<String, List<UnknownCommit>> commitsByName = new LinkedHashMap<>();
 
+  final RunningCalls runningCalls = new RunningCalls();
   private final AtomicLong lastSessionId = new AtomicLong();
   private long lastCallId;
   private long sizeBytes;
@@ -44,6 +45,25 @@ final class UnresolvedCommits {
         : commits.stream()
             .filter(commit -> !commit.isOfOtherRequest(key) && commit.isOpenFor(sessionId))
             .toList();
+  }
+
+  /** Returns those of {@link #listCommits} that the session has sent. */
+  List<UnknownCommit> listOwnCommits(IdempotencyKey key, long sessionId) {
+    return listCommits(key, sessionId).stream()
+        .filter(commit -> commit.senderSessionId == sessionId)
+        .toList();
+  }
+
+  /** Passes the id with which {@code call} has committed to the calls that overlap with it. */
+  void recordCommit(RunningCall call) {
+    for (RunningCall other : runningCalls.listCalls(call.key, call.sessionId)) {
+      if (!other.equals(call)) {
+        other.setOverlappingCommitId(call.retainOpenId());
+      }
+    }
+    for (UnknownCommit commit : listOwnCommits(call.key, call.sessionId)) {
+      commit.setOverlappingCommitId(call.retainOpenId());
+    }
   }
 
   void removeCommit(UnknownCommit commit) {
