@@ -9,6 +9,7 @@
 **Why it stays.** The threads could share the log id, or each could fetch it at the start. But a gateway cannot tell an outage from a cluster that was created anew without it,
 so the same reads would then be answered from a former cluster. With its layout and storage nodes killed, a gateway answered 2 of 8 new connections, and 8 of 8 if all threads knew the id.
 
-**Not attempted.** A gateway could accept a round of its layout servers in place of a new client's barrier, as it does after a pause. That changes rule 15, and helps only while those servers work.
+**Not attempted,** for lack of time. The smallest fix shares the log id only for `stale` reads, if the threads that have one agree. The guarantees already count the HTTP service as one client.
+Or a gateway could accept a round of its layout servers in place of a new client's barrier, as it does after a pause. That changes rule 15, and helps only while those servers work.
 
 **Test.** `HttpStaleReadTest.answersNewConnectionsDuringOutage` is expected to fail.
