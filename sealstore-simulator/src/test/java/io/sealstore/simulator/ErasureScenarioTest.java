@@ -1,12 +1,16 @@
 package io.sealstore.simulator;
 
+import static io.sealstore.simulator.OnlineOperationsScenarioTest.requestDrain;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -63,13 +67,66 @@ class ErasureScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("spare-keeps-deleted-value: a trim does not finish the open log file")
   void erasesValueFromNewReplicaByOneCheckpoint() throws IOException {
     restartStorageNodes();
     replaceReplica();
     runCheckpoint();
 
     assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasesValueFromSpareThatHasJoinedAndLeft() throws IOException {
+    restartStorageNodes();
+    List<SimulatedNode> firstReplicas = cluster.getReplicas(0);
+    replaceReplica();
+    SimulatedNode spare =
+        cluster.getReplicas(0).stream()
+            .filter(node -> !firstReplicas.contains(node))
+            .findFirst()
+            .orElseThrow();
+    cluster.pollUntil(
+        "the spare has left the stripe",
+        () -> requestDrain(cluster, spare.getId()) && cluster.isFullyReplicated());
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("spare-keeps-deleted-value: the checkpoint precedes the end of the repair")
+  void erasesValueFromReplicaThatIsRepairedDuringCheckpoint() throws IOException {
+    runCheckpointDuringRepair();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasesValueBySecondCheckpointAfterRepair() throws IOException {
+    runCheckpointDuringRepair();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  /** The new replica stores the checkpoint, then the earlier entries, and then the trim. */
+  private void runCheckpointDuringRepair() {
+    restartStorageNodes();
+    MessageRule copies =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.receiverId().startsWith("storage") && sent.message() instanceof StoredEntries);
+    MessageRule trims = cluster.getNetwork().holdMessages(sent -> sent.message() instanceof Trim);
+    SimulatedNode replica = cluster.getReplicas(0).getFirst();
+    replica.kill();
+    cluster.pollUntil("the spare is a replica", () -> !cluster.getReplicas(0).contains(replica));
+    replica.start();
+    runCheckpoint();
+    copies.releaseMessages();
+    cluster.pollUntil("the cluster is fully replicated", cluster::isFullyReplicated);
+    trims.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(60));
   }
 
   private void restartStorageNodes() {

@@ -45,6 +45,9 @@ final class LogRepairer {
   private int stripeIndex = -1;
   private int stripeCount;
 
+  /** The stripe after whose first repair the open log file was finished, or -1. */
+  private int finishedStripeIndex = -1;
+
   /** Every entry of the stripe from the node's trim offset up to this one is durable. */
   private long durableEndOffset;
 
@@ -160,6 +163,11 @@ final class LogRepairer {
         log.getIndex().getTrimOffset() >= releases.getLayout().trimOffset()
             && durableEndOffset >= recentEndOffsets.getFirst();
     boolean isRepaired = isComplete && scrubber.isVerified();
+    // Entries from before the restart must not share a file with a later checkpoint, which would
+    // keep their deleted values on the disk.
+    if (isRepaired && finishedStripeIndex != stripeIndex && log.tryFinishFile()) {
+      finishedStripeIndex = stripeIndex;
+    }
     context.health().repairedEpoch = isRepaired ? releases.getLayout().epoch() : 0;
     context.health().durableEndOffset = durableEndOffset;
     context.health().missingOffset = isComplete ? 0 : durableEndOffset;

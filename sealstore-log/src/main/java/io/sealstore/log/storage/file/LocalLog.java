@@ -176,6 +176,12 @@ public final class LocalLog {
     writer.appendRecord(record);
   }
 
+  /** Finishes the open log file, so that a trim can delete it. Retry if this returns false. */
+  public boolean tryFinishFile() {
+    return space.hasSpace(LogFile.HEADER_BYTES, /* mayUseReserve= */ true)
+        && writer.tryFinishFile();
+  }
+
   /** Passes each group of records to {@code listener} when it is durable. */
   public void addGroupListener(Consumer<List<LogRecord>> listener) {
     writer.addListener(listener);
@@ -215,7 +221,8 @@ public final class LocalLog {
     damageHandler.addListener(listener);
   }
 
-  private void rewriteState() {
+  /** Writes and syncs the state file without a change, unless the disk is full. */
+  public void rewriteState() {
     if (!space.isDiskFull()) {
       state.updateState(old -> old.withFiles(old.files()), () -> {});
     }

@@ -105,6 +105,26 @@ final class LogWriter {
     }
   }
 
+  /**
+   * Separates the records that are durable now from new ones. Returns false if the next file is not
+   * ready.
+   */
+  boolean tryFinishFile() {
+    if (getCurrentFileBytes() == LogFile.HEADER_BYTES) {
+      return true;
+    }
+    EmptyFile nextFile = allocator.takeFile();
+    if (nextFile == null) {
+      return false;
+    }
+    currentFile = nextFile;
+    // With a group in progress, the first group of nextFile finishes the previous file.
+    if (submittedCount == durableCount) {
+      finishPreviousFile();
+    }
+    return true;
+  }
+
   private void submitRecords() {
     if (newRecords.isEmpty()) {
       return;
@@ -130,12 +150,16 @@ final class LogWriter {
     }
   }
 
+  private void finishPreviousFile() {
+    // The write that lists the successor stores the finished file's summary too.
+    catalog.addFile(fileIndex);
+    allocator.prepareSuccessor(currentFile);
+    fileIndex = new FileIndex(currentFile.file());
+  }
+
   private void completeGroup(Group group) {
     if (!group.file().equals(fileIndex.getSummary().file())) {
-      // The write that lists the successor stores the finished file's summary too.
-      catalog.addFile(fileIndex);
-      allocator.prepareSuccessor(currentFile);
-      fileIndex = new FileIndex(group.file());
+      finishPreviousFile();
     }
     long startPosition = getCurrentFileBytes();
     checkInvariant(
