@@ -40,6 +40,15 @@ final class AppendWindow {
    */
   private long baseLatencyNanos;
 
+  /**
+   * Limits a rise of the base latency by the shorter of the last two round trips that do not
+   * overlap, because a pause or the backlog of lost entries delays all entries of one.
+   */
+  private long maxBaseLatencyNanos;
+
+  private long lastSampleLatencyNanos;
+  private long lastSampleEndNanos = Long.MIN_VALUE;
+
   /** Null unless the window has been full ever since a latency was too high. */
   private @Nullable DrainRate saturatedRate;
 
@@ -85,8 +94,14 @@ final class AppendWindow {
     long writeNanos = nowNanos - grantNanos;
     long windowBytes = Math.max(limitBytes, inFlightBytes);
     boolean wasLightlyLoaded = lastLoadedNanos < sendNanos;
-    if (limitBytes <= BYTES_AFTER_LOSS || (wasLightlyLoaded && writeNanos > baseLatencyNanos)) {
-      baseLatencyNanos = writeNanos;
+    boolean hasMinLimit = limitBytes <= BYTES_AFTER_LOSS;
+    if ((hasMinLimit || wasLightlyLoaded) && sendNanos >= lastSampleEndNanos) {
+      maxBaseLatencyNanos = BASE_LATENCY_FACTOR * Math.min(lastSampleLatencyNanos, writeNanos);
+      lastSampleLatencyNanos = writeNanos;
+      lastSampleEndNanos = nowNanos;
+    }
+    if (hasMinLimit || (wasLightlyLoaded && writeNanos > baseLatencyNanos)) {
+      baseLatencyNanos = Math.min(writeNanos, Math.max(baseLatencyNanos, maxBaseLatencyNanos));
     } else if (writeNanos < baseLatencyNanos) {
       long roundBytes = wasLightlyLoaded ? Math.max(1, inFlightBytes) : windowBytes;
       baseLatencyNanos -=

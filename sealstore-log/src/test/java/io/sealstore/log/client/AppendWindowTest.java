@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lifetime of a rate that was measured on a saturated path. */
 class AppendWindowTest {
@@ -41,9 +40,29 @@ class AppendWindowTest {
   }
 
   @Test
-  @ExpectedToFail("pause-inflates-base-latency")
   void detectsSaturationAfterPauseDuringSmallAppend() {
     assertThat(estimateDrainNanosAfterSmallAppend(SECONDS.toNanos(4))).isPositive();
+  }
+
+  @Test
+  void detectsSaturationAfterPauseDuringTwoSmallAppends() {
+    var newWindow = new AppendWindow();
+    newWindow.recordSend(100, /* nowNanos= */ 0);
+    newWindow.recordSend(200, /* nowNanos= */ 1);
+    newWindow.recordCompletion(
+        100, 200, /* sendNanos= */ 0, /* grantNanos= */ 0, SECONDS.toNanos(4));
+    newWindow.recordCompletion(
+        100, 100, /* sendNanos= */ 1, /* grantNanos= */ 1, SECONDS.toNanos(4));
+
+    assertThat(estimateDrainNanosAfterSlowAppend(newWindow)).isPositive();
+  }
+
+  @Test
+  void detectsSaturationAtFirstCompletionAfterLoss() {
+    var newWindow = new AppendWindow();
+    newWindow.recordLoss();
+
+    assertThat(estimateDrainNanosAfterSlowAppend(newWindow)).isPositive();
   }
 
   /** A small append of {@code latencyNanos} precedes a slow one that fills a new window. */
@@ -51,6 +70,10 @@ class AppendWindowTest {
     var newWindow = new AppendWindow();
     newWindow.recordSend(100, /* nowNanos= */ 0);
     newWindow.recordCompletion(100, 100, /* sendNanos= */ 0, /* grantNanos= */ 0, latencyNanos);
+    return estimateDrainNanosAfterSlowAppend(newWindow);
+  }
+
+  private static long estimateDrainNanosAfterSlowAppend(AppendWindow newWindow) {
     long sendNanos = SECONDS.toNanos(7);
     long nowNanos = sendNanos + COMPLETION_NANOS;
     newWindow.recordSend(ENTRY_BYTES, sendNanos);
