@@ -11,10 +11,11 @@
 
 A wrong guess was that any spare with a slow disk triggers it. One that has always been idle never counts as slow.
 
-**Remedy.** Start a spare with a fast disk, or repair the disk and restart its node.
+**Fix of the second cause.** A spare that counts as slow rewrites its state file every 10 s, so it counts as fast 50 s after its disk has recovered. `drain` names the spares whose disks are slow or full.
 
-**Open.** As an experiment, a member that `wasDrained` accepted any preferred spare, and all three tests passed. That was not kept.
+**Cost.** A disk that is slow only under load becomes eligible sooner. The rewrite of every 60 s cleared it after 5 minutes.
+
+**Open.** `drain` still waits while every spare is slow. As an experiment, a member that `wasDrained` accepted any preferred spare, and all three tests passed. That was not kept.
 It gives up a complete, fast replica for one whose repair may never catch up, and with a second slow member every commit waits for a slow disk. `wasDrained` also outlasts a restart, so two such slow nodes could keep replacing each other.
-A fix should measure an idle spare's disk again, and make `drain` name the spares that it rejects.
 
-**Tests.** In `SlowSpareScenarioTest`, `drainsReplicaToSlowSpare` and `drainsReplicaToSpareWhoseDiskHasRecovered` are expected to fail. `drainsReplicaToSpareThatHasRestartedWithFastDisk` is their control, and shows the remedy.
+**Tests.** `SlowSpareScenarioTest`, whose `drainsReplicaToSlowSpare` is expected to fail, and `RedundancyTest.namesSlowSpareThatDelaysDrain`.

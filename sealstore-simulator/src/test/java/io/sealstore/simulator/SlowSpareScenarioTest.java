@@ -31,9 +31,6 @@ class SlowSpareScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-drain-waits-for-slow-spares.md",
-      withExceptions = AssertionFailedError.class)
   void drainsReplicaToSpareWhoseDiskHasRecovered() {
     replaceSlowReplica();
     slowNode.setDiskLatency(cluster.getSpec().diskLatencyNanos());
@@ -49,6 +46,18 @@ class SlowSpareScenarioTest {
     slowNode.start();
 
     assertDrainCompletes();
+  }
+
+  @Test
+  void keepsReportingSpareWhoseDiskStaysSlow() {
+    replaceSlowReplica();
+    long epoch = cluster.getLayout().epoch();
+
+    boolean hasRecovered =
+        cluster.tryPollUntil(() -> !slowNode.getHealth().isDiskSlow(), Duration.ofMinutes(3));
+
+    assertThat(hasRecovered).isFalse();
+    assertThat(cluster.getLayout().epoch()).isEqualTo(epoch);
   }
 
   private void replaceSlowReplica() {

@@ -5,6 +5,7 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.MonitoredDisk;
 import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.function.Predicate;
 
 /**
@@ -52,6 +53,18 @@ public final class StorageNode {
           context.health().isStorageDiskStalled = disk::isStalled;
           context.health().isStorageDiskSlow = disk::isSlow;
           context.health().isStorageDiskBusy = disk::isBusy;
+          context
+              .environment()
+              .scheduleRepeatedly(
+                  Timing.SETTLING_TIME_NANOS, () -> probeSlowSpare(context, disk, log));
         });
+  }
+
+  /** Only completed writes show that a disk has recovered, and a spare receives no entries. */
+  private static void probeSlowSpare(NodeContext context, MonitoredDisk disk, LocalLog log) {
+    if (disk.isSlow()
+        && context.layouts().getLayout().findStripeIndex(context.environment().getSelf()) < 0) {
+      log.rewriteState();
+    }
   }
 }

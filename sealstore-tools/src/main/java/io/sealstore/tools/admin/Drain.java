@@ -74,6 +74,24 @@ public final class Drain {
     return nodeIds.stream()
         .filter(status.layout()::hasNode)
         .findFirst()
-        .map(nodeId -> "node=" + nodeId + " is still a member; failures=" + failures);
+        .map(nodeId -> describeMembership(nodeId, status) + "; failures=" + failures);
+  }
+
+  /** Names the spares that the controller rejects as the successor of a replica. */
+  static String describeMembership(String nodeId, ClusterStatus status) {
+    List<String> replicaIds =
+        status.layout().stripes().stream().flatMap(stripe -> stripe.getNodeIds().stream()).toList();
+    List<String> rejectedIds =
+        status.nodes().stream()
+            .filter(
+                node -> node.isUp() && (node.health().isDiskSlow() || node.health().isDiskFull()))
+            .map(node -> node.member().nodeId())
+            .filter(id -> !replicaIds.contains(id))
+            .toList();
+    String description = "node=" + nodeId + " is still a member";
+    return rejectedIds.isEmpty() || !replicaIds.contains(nodeId)
+        ? description
+        : "%s, and spares=%s cannot replace it, because their disks are slow or full; repair those, or add a spare"
+            .formatted(description, rejectedIds);
   }
 }

@@ -54,6 +54,30 @@ class RedundancyTest {
         .isEmpty();
   }
 
+  @Test
+  void namesSlowSpareThatDelaysDrain() {
+    ClusterStatus status = createStatus(List.of(), List.of());
+    var health = new NodeHealth();
+    health.isStorageDiskSlow = () -> true;
+    List<NodeStatus> slowNodes =
+        status.nodes().stream().map(node -> node.withHealth(health.createSnapshot())).toList();
+    var slowStatus =
+        new ClusterStatus(
+            status.layout(),
+            true,
+            true,
+            1,
+            1,
+            slowNodes,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
+
+    assertThat(Drain.describeMembership("a", status)).isEqualTo("node=a is still a member");
+    assertThat(Drain.describeMembership("a", slowStatus)).contains("spares=[d]", "slow");
+  }
+
   private static ClusterConfig createConfig(String... nodeIds) {
     return new ClusterConfig(
         "test",
