@@ -7,7 +7,7 @@
 **Cause.** Since `7cd916ac`, `AppendWindow` takes one lightly loaded round trip, however long, for the base latency. A queue then shows only after 8 s, so the window keeps growing.
 The older rule for the smallest limit had the same mistake: the first completion after a loss has waited behind the lost entries.
 
-**Fix.** In both cases, the base rises at most to twice the shorter of the last two round trips that do not overlap. One pause cannot delay both.
+**Fix.** In both cases, a latency raises the base only if it is at most twice the shorter of the last two round trips that do not overlap. One pause cannot delay both.
 
 Each variant ran `SlowDiskLoadScenarioTest` with 12 seeds. Its other scenarios passed with all.
 
@@ -15,10 +15,13 @@ Each variant ran `SlowDiskLoadScenarioTest` with 12 seeds. Its other scenarios p
 |---|---|---|---|
 | Before | 0 | 4 | 4,511 and 3,194 |
 | The shorter round trip itself, only under light load | 3 | 7 | 4,821 and 2,953 |
-| The fix | 0 | 0 | 4,844 and 2,852 |
+| A higher latency raises the base to that bound | 0 | 0 | 4,844 and 2,852 |
+| The fix | 0 | 0 | 4,844 and 3,081 |
 
-**Cost.** A gateway learns a higher latency one round trip later. With disk operations of 700 ms, it committed 11% less after losses.
+The third variant still let the pause double the base, and left 29 to 68 unknown outcomes in the reproduction.
 
-**Limits.** Two consecutive round trips that are both delayed still count as slow disks. In one of two runs before the fix, a moderate load got 35 refusals on disks of unlimited bandwidth, which was not traced.
+**Cost.** A gateway learns a higher latency one round trip later. With disk operations of 700 ms, it committed 4% less after losses.
+
+**Limits.** Two consecutive round trips that are both delayed still count as slow disks.
 
 **Tests.** The `detectsSaturation` tests of `AppendWindowTest`.

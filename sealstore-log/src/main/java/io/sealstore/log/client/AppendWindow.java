@@ -101,7 +101,9 @@ final class AppendWindow {
       lastSampleEndNanos = nowNanos;
     }
     if (hasMinLimit || (wasLightlyLoaded && writeNanos > baseLatencyNanos)) {
-      baseLatencyNanos = Math.min(writeNanos, Math.max(baseLatencyNanos, maxBaseLatencyNanos));
+      if (writeNanos <= Math.max(baseLatencyNanos, maxBaseLatencyNanos)) {
+        baseLatencyNanos = writeNanos;
+      }
     } else if (writeNanos < baseLatencyNanos) {
       long roundBytes = wasLightlyLoaded ? Math.max(1, inFlightBytes) : windowBytes;
       baseLatencyNanos -=
