@@ -18,7 +18,7 @@ Each variant ran `SlowDiskLoadScenarioTest` with 12 seeds. Its other scenarios p
 | A higher latency raises the base to that bound | 0 | 0 | 4,844 and 2,852 |
 | The fix | 0 | 0 | 4,844 and 3,081 |
 
-The third variant still let the pause double the base, and left 29 to 68 unknown outcomes in the reproduction.
+The third variant still let the pause double the base, and left 29 to 68 unknown outcomes in the reproduction. Three runs with the fix had 0, 2 and 0.
 
 **Cost.** A gateway learns a higher latency one round trip later. With disk operations of 700 ms, it committed 4% less after losses.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lifetime of a rate that was measured on a saturated path. */
 class AppendWindowTest {
@@ -63,6 +64,21 @@ class AppendWindowTest {
     newWindow.recordLoss();
 
     assertThat(estimateDrainNanosAfterSlowAppend(newWindow)).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("moderate-load-shrinks-window")
+  void detectsNoSaturationAtLatencyOfModerateLoad() {
+    var newWindow = new AppendWindow();
+    int entryBytes = 300_000;
+    for (int index = 0; index < 3; index++) {
+      long sendNanos = index * COMPLETION_NANOS;
+      newWindow.recordSend(entryBytes, sendNanos);
+      newWindow.recordCompletion(
+          entryBytes, entryBytes, sendNanos, sendNanos, sendNanos + COMPLETION_NANOS);
+    }
+
+    assertThat(estimateDrainNanosAfterSlowAppend(newWindow)).isZero();
   }
 
   /** A small append of {@code latencyNanos} precedes a slow one that fills a new window. */
