@@ -547,6 +547,10 @@ class ClientTest(unittest.TestCase):
         position = self.client.resolve_outcome(failure.exception.transaction_id)
         self.assertEqual(position, self.client.get_records([self.seat])[0].version)
 
+    @unittest.expectedFailure  # python-malformed-id-stays-unknown
+    def test_rejects_malformed_transaction_id(self):
+        self.assertRaises(ValueError, self.client.resolve_outcome, "malformed")
+
     def test_resolves_running_call_by_id_of_repeat(self):
         def sell_seat_after_overlapping_call(tx):
             self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)

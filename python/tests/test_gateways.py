@@ -52,6 +52,14 @@ class SlowScanHandler(CounterHandler):
             super().answer_request(request_bytes)
 
 
+class SilentDeletionHandler(CounterHandler):
+    """Keeps the connection of a deletion open without an answer."""
+
+    def answer_request(self, request_bytes):
+        if self.path != "/v1/delete-range":
+            super().answer_request(request_bytes)
+
+
 class GatewaysTest(unittest.TestCase):
     def start_server(self, send_body=None, status=200, reply=REPLY, handler_class=CounterHandler):
         server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler_class)
@@ -140,6 +148,13 @@ class GatewaysTest(unittest.TestCase):
 
     def test_completes_slow_scan_with_long_timeout(self):
         self.assert_slow_scan_completes(TIMEOUT_SECONDS)
+
+    @unittest.expectedFailure  # python-deletion-waits-for-silent-gateway
+    def test_leaves_gateway_that_is_silent_during_deletion(self):
+        reply = b'{"position": "4096", "logId": "1", "deletedCount": 7}'
+        silent_server = self.start_server(reply=reply, handler_class=SilentDeletionHandler)
+        client = self.create_client(silent_server, self.start_server(reply=reply), timeout_seconds=6)
+        self.assertEqual(client.delete_range("python-test", "partition"), 7)
 
     @unittest.expectedFailure  # python-scan-starves-while-deletes-lag
     def test_completes_slow_scan_that_needs_half_of_its_timeout(self):

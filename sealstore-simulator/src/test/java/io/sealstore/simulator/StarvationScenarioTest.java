@@ -181,6 +181,17 @@ class StarvationScenarioTest {
   }
 
   @Test
+  void commitsShortAttemptOnExpiringHolds() {
+    assertCommit(scanExpiringHolds(Duration.ofMillis(1800)));
+  }
+
+  @Test
+  @ExpectedToFail("expiry-starves-long-high-priority-attempt")
+  void commitsLongAttemptOfHighPriorityOnExpiringHolds() {
+    assertCommit(scanExpiringHolds(Duration.ofMillis(2300)));
+  }
+
+  @Test
   void namesWrittenKeyWhoseQueueIsTooLong() {
     for (int groupCount = 0; groupCount < 4; groupCount++) {
       startContention(tx -> updateKey(tx, HOT_SEAT));
@@ -223,6 +234,27 @@ class StarvationScenarioTest {
       TransactionOptions options, Duration attemptDuration) {
     return client.runTransaction(
         options, tx -> updateKey(tx, HOT_SEAT).thenCompose(_ -> startDelay(attemptDuration)));
+  }
+
+  /** One of the scanned holds expires every 200 ms, until after the timeout of the call. */
+  private CompletableFuture<? extends TransactionResult<?>> scanExpiringHolds(
+      Duration attemptDuration) {
+    assertCommit(
+        client.runTransaction(tx -> {
+          for (int index = 1; index <= 200; index++) {
+            tx.put(
+                Key.of("hold", "section", formatSeat(index)),
+                VALUE,
+                Duration.ofMillis(200L * index));
+          }
+          return completedFuture(true);
+        }));
+    return client.runTransaction(
+        DEFAULT.withPriority(Priority.HIGH).withTimeout(Duration.ofSeconds(30)),
+        tx ->
+            tx.scan(ScanQuery.ofPartition("hold", "section"))
+                .thenCompose(_ -> startDelay(attemptDuration))
+                .thenRun(() -> tx.put(HOT_SEAT, VALUE)));
   }
 
   private void assertCommit(CompletableFuture<? extends TransactionResult<?>> result) {

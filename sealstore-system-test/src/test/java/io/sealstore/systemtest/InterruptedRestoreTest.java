@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Like every operations command, a restore can be interrupted and repeated. */
 class InterruptedRestoreTest {
@@ -154,6 +155,23 @@ class InterruptedRestoreTest {
       target
           .runSubcommand("restore", "--from", partial)
           .assertFailure("is within an incomplete restore");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("backup-range-ends-in-incomplete-restore")
+  void printsNoBackupRangeThatEndsInIncompleteRestore(@TempDir Path directory) throws Exception {
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0);
+        var client = target.connectClient()) {
+      long positionBeforeRestore = client.fetchLatestPosition().value();
+      setFence(client, FENCE_VALUE);
+
+      CommandResult result =
+          target.runSubcommand(
+              "backup", "--to", directory.resolve("partial"), "--no-verify", "--json");
+
+      assertThat(result.parseJson().get("ranges").findValues("lastPosition"))
+          .allMatch(position -> position.asLong() <= positionBeforeRestore);
     }
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes stop, and one member of each group does not return. */
 class LostHostTest {
@@ -62,11 +63,7 @@ class LostHostTest {
   @Test
   void declaresMembersLostThatClusterFileHasReplaced() throws Exception {
     cluster.killNodes();
-    Files.writeString(
-        cluster.getClusterFile(),
-        Files.readString(cluster.getClusterFile())
-            .replace("layout-3", "layout-4")
-            .replace("storage-3", "storage-4"));
+    replaceLostNodesInClusterFile();
     for (NodeConfig node : ClusterConfig.load(cluster.getClusterFile()).nodes()) {
       if (!node.id().equals("storage-4")) {
         new LocalCluster(directory).launchNode(node.id());
@@ -80,6 +77,26 @@ class LostHostTest {
     cluster.runSubcommand("declare-lost", LOST_IDS.toArray()).assertSuccess();
 
     assertServesBooking();
+  }
+
+  @Test
+  @ExpectedToFail("repeated-declare-lost-fails")
+  void repeatsDeclarationOfMembersThatClusterFileHasReplaced() throws Exception {
+    cluster.killNodes();
+    replaceLostNodesInClusterFile();
+    launchSurvivors();
+    waitUntilCommandIsPrinted();
+    cluster.runSubcommand("declare-lost", LOST_IDS.toArray()).assertSuccess();
+
+    cluster.runSubcommand("declare-lost", LOST_IDS.toArray()).assertSuccess();
+  }
+
+  private void replaceLostNodesInClusterFile() throws Exception {
+    Files.writeString(
+        cluster.getClusterFile(),
+        Files.readString(cluster.getClusterFile())
+            .replace("layout-3", "layout-4")
+            .replace("storage-3", "storage-4"));
   }
 
   private void waitUntilCommandIsPrinted() throws Exception {

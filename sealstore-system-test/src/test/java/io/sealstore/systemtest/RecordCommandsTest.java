@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Valid and invalid requests to one cluster without faults. */
@@ -182,6 +183,18 @@ class RecordCommandsTest {
     cluster.runSubcommand("get", "table", "k".repeat(1025)).assertFailure("partitionKeyBytes=1025");
     cluster.runSubcommand("delete", "$system", "key").assertFailure("reserved");
     cluster.runSubcommand("put", "table", "key").assertFailure("--value");
+  }
+
+  @Test
+  @ExpectedToFail("invalid-argument-exits-with-1")
+  void exitsWithUsageCodeForInvalidValue() throws Exception {
+    assertThat(cluster.runSubcommand("scan", "table", "key", "--limit=0").exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("replacement-character-refused")
+  void acceptsReplacementCharacterInArgument() throws Exception {
+    runShell("put text key --value $'\\xef\\xbf\\xbd'").assertSuccess();
   }
 
   @Test
