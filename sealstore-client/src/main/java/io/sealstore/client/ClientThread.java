@@ -89,6 +89,11 @@ final class ClientThread implements ClientHost {
   }
 
   @Override
+  public boolean isEstablished(Peer peer) {
+    return NetworkHost.isEstablished(peer);
+  }
+
+  @Override
   public long getPartialFrameBytes(Peer peer) {
     return NetworkHost.getPartialFrameBytes(peer);
   }

@@ -216,6 +216,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
         && !outboundPeer.isEstablished();
   }
 
+  /** Returns whether both ends have accepted {@code peer}, a result of {@link #createPeer}. */
+  public static boolean isEstablished(Peer peer) {
+    return ((OutboundPeer) peer).isEstablished();
+  }
+
   /** Returns how much of the next message has arrived from a result of {@link #createPeer}. */
   public static int getPartialFrameBytes(Peer peer) {
     return ((OutboundPeer) peer).getPartialFrameBytes();

@@ -181,8 +181,12 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   }
 
   public void sendReply(ClientMessage reply) {
-    lastPeer.hasReplied = true;
-    environment.deliverMessage(lastPeer, reply);
+    sendReply(lastPeer, reply);
+  }
+
+  public void sendReply(Peer sender, ClientMessage reply) {
+    ((GatewayPeer) sender).hasReplied = true;
+    environment.deliverMessage(sender, reply);
   }
 
   public void disconnectGateway() {

@@ -25,6 +25,11 @@ public interface ClientHost {
     return false;
   }
 
+  /** Returns whether {@code peer} is known to have completed its handshake, with or without TLS. */
+  default boolean isEstablished(Peer peer) {
+    return false;
+  }
+
   /** Returns how much of the next message from {@code peer} has arrived. */
   default long getPartialFrameBytes(Peer peer) {
     return 0;

@@ -10,6 +10,7 @@ final class ConnectionActivity {
 
   private static final long NO_REQUEST = Long.MAX_VALUE;
 
+  private boolean hasActivity;
   private long lastActivityNanos;
   private long lastTransferNanos;
 
@@ -22,6 +23,11 @@ final class ConnectionActivity {
   /** The shortest delay of a reply since one needed a doubled timeout, or 0 if none has. */
   private long roundTripNanos;
 
+  /** Returns whether the current peer has shown any activity. */
+  boolean hasActivity() {
+    return hasActivity;
+  }
+
   long getLastTransferNanos() {
     return lastTransferNanos;
   }
@@ -32,12 +38,14 @@ final class ConnectionActivity {
 
   /** The round-trip time stays, because the next gateway is probably as far away. */
   void resetForNewPeer() {
+    hasActivity = false;
     firstUnansweredNanos = NO_REQUEST;
     partialFrameBytes = 0;
     queuedBytes = 0;
   }
 
   void recordActivity(long nowNanos) {
+    hasActivity = true;
     lastActivityNanos = nowNanos;
     firstUnansweredNanos = NO_REQUEST;
   }

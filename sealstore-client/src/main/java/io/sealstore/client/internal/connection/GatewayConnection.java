@@ -76,6 +76,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   private final Environment environment;
   private final Listener listener;
   private final ConnectionActivity activity = new ConnectionActivity();
+  private final GatewayProbe probe;
 
   private volatile boolean isClosed;
   private final int assignedIndex;
@@ -135,6 +136,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     this.assignedIndex = assignedIndex;
     this.preferredGatewayId = preferredGatewayId;
     this.listener = listener;
+    this.probe = new GatewayProbe(registry, this);
   }
 
   /**
@@ -252,6 +254,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     nextResendNanos = isServed ? Long.MIN_VALUE : nextResendNanos;
     wasLastReplyServed = isServed;
     activity.recordActivity(tickNanos);
+    probe.closePeer();
     if (wasHandshakeSlow && candidate != null) {
       // A queued handshake costs its gateway nothing if it is abandoned.
       registry.closePeer(candidate.peer());
@@ -264,6 +267,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
       failureCount = 0;
       timeoutCount = 0;
       lastFailure = null;
+      probe.clearHistory();
       getSelector().clearFailures();
     }
   }
@@ -278,6 +282,9 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
         && activity.detectTransfer(
             tickNanos, registry.host.getPartialFrameBytes(peer), peer.getQueuedBytes())) {
       pingTickNanos = tickNanos;
+    }
+    if (timeoutCount > 0) {
+      updateProbe(tickNanos);
     }
     if (peer != null && registry.host.isAuthenticating(peer)) {
       wasHandshakeSlow = true;
@@ -307,6 +314,30 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     return 0;
   }
 
+  /** Gateways often fall silent together, as those of one zone do. */
+  private void updateProbe(long tickNanos) {
+    if (hasGatewayAnswered()) {
+      probe.closePeer();
+    } else if (tickNanos - probe.getStartTickNanos(connectTickNanos) > getSilenceTimeoutNanos(0)) {
+      probe.pingNextGateway(getSelector(), gatewayId, tickNanos);
+    }
+  }
+
+  private boolean hasGatewayAnswered() {
+    return peer != null && (activity.hasActivity() || registry.host.isEstablished(peer));
+  }
+
+  private void finishProbe(Peer sender, Pong pong, long nowNanos) {
+    String targetId = probe.getGatewayId();
+    if (!hasGatewayAnswered() && getSelector().acceptsConnection(targetId, pong.weights())) {
+      probe.releasePeer();
+      failOver("did not answer a new connection");
+      getSelector().setWeights(pong.weights());
+      transitionToConnected(targetId, sender, nowNanos);
+      activity.recordActivity(connectTickNanos);
+    }
+  }
+
   private long getPingTimeoutNanos(Backoff timeout, int doublingCount) {
     return Math.max(
         timeout.getDelayNanos(doublingCount), PING_ROUND_TRIP_COUNT * activity.getRoundTripNanos());
@@ -328,6 +359,8 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     long nowNanos = environment.getNanoTime();
     if (candidate != null && sender.equals(candidate.peer())) {
       finishMigration(candidate, pong, nowNanos);
+    } else if (probe.hasPeer(sender)) {
+      finishProbe(sender, pong, nowNanos);
     } else if (isCurrent(sender)) {
       long tickNanos = registry.clock.getTickNanos();
       if (pingId != NO_PING && pong.requestId() == pingId) {
@@ -359,6 +392,8 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   public void handleDisconnect(Peer closedPeer) {
     if (isCurrent(closedPeer)) {
       transitionToDisconnected(registry.host.describeDisconnect(closedPeer));
+    } else if (probe.hasPeer(closedPeer)) {
+      probe.releasePeer();
     }
   }
 

@@ -82,20 +82,29 @@ final class GatewaySelector {
   }
 
   String selectGateway() {
+    return registry.getGatewayIds().stream().max(createRanking()).orElseThrow();
+  }
+
+  /** Returns the best gateway that has not failed and is not among {@code triedIds}, if any. */
+  @Nullable String selectUntriedGateway(Set<String> triedIds) {
+    return registry.getGatewayIds().stream()
+        .filter(id -> !failedIds.contains(id) && !triedIds.contains(id))
+        .max(createRanking())
+        .orElse(null);
+  }
+
+  private Comparator<String> createRanking() {
     String assignedId =
         preferredGatewayId != null && registry.getGatewayIds().contains(preferredGatewayId)
             ? preferredGatewayId
             : registry
                 .getGatewayIds()
                 .get(Math.floorMod(assignedIndex, registry.getGatewayIds().size()));
-    return registry.getGatewayIds().stream()
-        .max(
-            Comparator.comparing((String id) -> !failedIds.contains(id))
-                .thenComparing(id -> !isUnavailable(id))
-                .thenComparing(id -> acceptsConnection(id, weights))
-                .thenComparing(assignedId::equals)
-                .thenComparingLong(id -> createRandom(rankingSeed, id).nextLong()))
-        .orElseThrow();
+    return Comparator.comparing((String id) -> !failedIds.contains(id))
+        .thenComparing(id -> !isUnavailable(id))
+        .thenComparing(id -> acceptsConnection(id, weights))
+        .thenComparing(assignedId::equals)
+        .thenComparingLong(id -> createRandom(rankingSeed, id).nextLong());
   }
 
   private static RandomGenerator createRandom(long seed, String gatewayId) {
