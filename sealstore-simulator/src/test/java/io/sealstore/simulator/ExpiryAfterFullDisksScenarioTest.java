@@ -1,0 +1,140 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A hold becomes overdue while the disks refuse its delete, and then their space returns. */
+class ExpiryAfterFullDisksScenarioTest {
+  private static final Key HOLD = Key.of("hold", "seat");
+  private static final Key TICKET = Key.of("ticket", "seat");
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
+
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+
+  @Test
+  @ExpectedToFail("overdue-hold-sold-after-disks-recover")
+  void commitsNoNewPurchaseOnOverdueHold() {
+    MessageRule sweeps = recoverDisksWithOverdueHold();
+
+    for (int index = 0; index < 60; index++) {
+      var _ =
+          client.runTransaction(transaction ->
+              transaction
+                  .get(HOLD)
+                  .thenApply(hold -> {
+                    hold.ifPresent(_ -> transaction.put(TICKET, new byte[1]));
+                    return hold.isPresent();
+                  }));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    sweeps.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("overdue-hold-sold-after-disks-recover")
+  void neitherCommitsNorRefusesResubmittedPurchaseOnOverdueHold() {
+    MessageRule sweeps = recoverDisksWithOverdueHold();
+    long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
+    var purchase =
+        new TransactionRecord(
+            new TransactionId(1, 0, 1),
+            snapshot,
+            snapshot,
+            new ReadSet(new long[] {HOLD.getHash()}, List.of()),
+            List.of(Mutation.ofPut(TICKET, new byte[1])),
+            List.of());
+    List<Object> messages = new ArrayList<>();
+    cluster.getNetwork().observeSends(sent -> messages.add(sent.message()));
+
+    cluster
+        .getOperator()
+        .sendRequest(
+            "gateway-0",
+            id ->
+                new CommitRequest(
+                    id, Priority.NORMAL, /* isResubmission= */ true, purchase, List.of()));
+    cluster.runFor(Duration.ofSeconds(6));
+    sweeps.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
+    assertThat(messages)
+        .noneMatch(message ->
+            message instanceof Refusal refusal && refusal.reason() == Refusal.Reason.DISK_FULL);
+  }
+
+  @Test
+  void servesReadsAndDeletesAtOnceAndPutsWithinFiveSeconds() {
+    recoverDisksWithOverdueHold();
+
+    commitWrites(writes -> writes.delete(HOLD));
+    assertThat(hasRecord(HOLD)).isFalse();
+
+    cluster.runFor(Duration.ofMillis(4500));
+    commitWrites(writes -> writes.put(TICKET, new byte[1]));
+  }
+
+  @Test
+  void acceptsPutsAfterCrashOfReaderThatReportedSuspendedChecks() {
+    recoverDisksWithOverdueHold();
+
+    cluster.getNodes(Role.READER).getFirst().kill();
+    cluster.runFor(Duration.ofMillis(4500));
+
+    commitWrites(writes -> writes.put(TICKET, new byte[1]));
+    assertThat(hasRecord(TICKET)).isTrue();
+  }
+
+  /** Returns the rule that delays the sweeps, 500 ms after the space has returned. */
+  private MessageRule recoverDisksWithOverdueHold() {
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
+    cluster.runFor(Duration.ofSeconds(5));
+    MessageRule sweeps = holdSweeps(cluster);
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
+    cluster.runFor(Duration.ofMillis(500));
+    return sweeps;
+  }
+
+  private boolean hasRecord(Key key) {
+    return cluster.waitForResult(client.runReadOnly(view -> view.get(key))).value().isPresent();
+  }
+
+  private void commitWrites(Consumer<WriteOperations> writer) {
+    cluster.waitForResult(
+        client.runTransaction(transaction -> {
+          writer.accept(transaction);
+          return CompletableFuture.completedFuture(true);
+        }));
+  }
+}
