@@ -27,6 +27,7 @@ These costs were not measured alone:
 | Fix | Cost |
 |---|---|
 | No recovery from a clean stop's mark, which a volume snapshot can restore | After any stop of the whole cluster, a missing member needs `declare-lost` |
+| No purchase on an overdue hold after full disks | If they refused an expiry, puts resume up to 5 s later |
 | Leases at the layout nodes | Trims wait 15 s after the layout servers have restarted |
 | Slow replicas no longer evict each other | A planned epoch change pauses commits for up to 0.9 s, instead of 50 ms, if a member is slow |
 | Long attempts no longer starve | Writers wait for a long attempt that they used to abort: 2.5 s instead of under 40 ms in `long-attempts`. [Other waits](bug-reservation-limits.md) are still held to 40 ms |

@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hold becomes overdue while the disks refuse its delete, and then their space returns. */
 class ExpiryAfterFullDisksScenarioTest {
@@ -39,7 +38,6 @@ class ExpiryAfterFullDisksScenarioTest {
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
 
   @Test
-  @ExpectedToFail("overdue-hold-sold-after-disks-recover")
   void commitsNoNewPurchaseOnOverdueHold() {
     MessageRule sweeps = recoverDisksWithOverdueHold();
 
@@ -61,7 +59,6 @@ class ExpiryAfterFullDisksScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("overdue-hold-sold-after-disks-recover")
   void neitherCommitsNorRefusesResubmittedPurchaseOnOverdueHold() {
     MessageRule sweeps = recoverDisksWithOverdueHold();
     long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);

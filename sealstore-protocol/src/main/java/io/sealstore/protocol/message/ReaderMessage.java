@@ -44,7 +44,8 @@ public sealed interface ReaderMessage extends Message {
   /**
    * The reader holds {@code buckets} and has applied the log through {@code snapshot}. While {@code
    * isMemoryFull}, gateways refuse new puts into those buckets. {@code earliestExpiries} covers all
-   * of its live records with an expiry time that it can delete.
+   * of its live records with an expiry time that it can delete. {@code hasSuspendedOverdueChecks}
+   * says that it may have returned overdue records within the last second, because of full disks.
    */
   @WireId(44)
   record ReaderProgress(
@@ -52,7 +53,8 @@ public sealed interface ReaderMessage extends Message {
       boolean isServing,
       boolean isMemoryFull,
       BucketRange buckets,
-      List<TableExpiry> earliestExpiries)
+      List<TableExpiry> earliestExpiries,
+      boolean hasSuspendedOverdueChecks)
       implements ReaderMessage {}
 
   /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */

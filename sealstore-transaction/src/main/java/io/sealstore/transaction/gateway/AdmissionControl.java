@@ -15,7 +15,9 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -113,6 +115,18 @@ final class AdmissionControl {
 
   static long getKeyBytes(Key key) {
     return (long) KEY_OVERHEAD_BYTES + key.getEncoded().length;
+  }
+
+  /** Deletes end a lack of space, so the record of their idempotency key does not count. */
+  static boolean hasOnlyDeletes(TransactionRecord record) {
+    List<Mutation> mutations = record.mutations();
+    List<Mutation> puts =
+        mutations.stream().filter(mutation -> !mutation.isDelete()).limit(2).toList();
+    boolean isKeyedDelete =
+        puts.size() == 1
+            && mutations.size() > 1
+            && Key.isInSystemTable(puts.getFirst().key().getEncoded(), 0);
+    return record.counterUpdates().isEmpty() && (puts.isEmpty() || isKeyedDelete);
   }
 
   static Refusal createRefusal(long requestId) {

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.gateway;
 
+import static io.sealstore.transaction.gateway.AdmissionControl.hasOnlyDeletes;
+
 import io.sealstore.Key;
 import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
@@ -19,12 +21,10 @@ import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
 import io.sealstore.transaction.time.ClusterClock;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,12 +227,21 @@ public final class Gateway {
 
   /** Returns null if the disks, the readers and the queue have space for {@code request}. */
   private @Nullable Refusal checkCapacity(CommitRequest request) {
-    if (diskPressure.isFull() && !(diskPressure.acceptsDeletes() && hasOnlyDeletes(request))) {
+    if (diskPressure.isFull()
+        && !(diskPressure.acceptsDeletes() && hasOnlyDeletes(request.transaction()))) {
       diskFullRefusalCount.increment();
       return admission.createDiskFullRefusal(request.requestId());
     }
+    // Rule 13: readers learn later than gateways that the disks have space again.
+    if (readers.hasSuspendedOverdueChecks() && !hasOnlyDeletes(request.transaction())) {
+      diskFullRefusalCount.increment();
+      return new Refusal(
+          request.requestId(),
+          Refusal.Reason.DISK_FULL,
+          "the disks were full within the last 5 s, and expiry is resuming; deletes are accepted");
+    }
     RemoteReader fullReader = readers.findFullReader(request.transaction().mutations());
-    if (fullReader != null && !hasOnlyDeletes(request)) {
+    if (fullReader != null && !hasOnlyDeletes(request.transaction())) {
       memoryFullRefusalCount.increment();
       String detail =
           "the records or counters of reader node="
@@ -242,18 +251,6 @@ public final class Gateway {
     }
     return admission.checkQueueDelay(
         request, batcher.backlog.estimateQueueNanos(request.transaction()));
-  }
-
-  /** Deletes end a lack of space, so the record of their idempotency key does not count. */
-  private static boolean hasOnlyDeletes(CommitRequest request) {
-    List<Mutation> mutations = request.transaction().mutations();
-    List<Mutation> puts =
-        mutations.stream().filter(mutation -> !mutation.isDelete()).limit(2).toList();
-    boolean isKeyedDelete =
-        puts.size() == 1
-            && mutations.size() > 1
-            && Key.isInSystemTable(puts.getFirst().key().getEncoded(), 0);
-    return request.transaction().counterUpdates().isEmpty() && (puts.isEmpty() || isKeyedDelete);
   }
 
   private void handlePing(Peer client, Ping ping) {

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import static io.sealstore.transaction.gateway.AdmissionControl.hasOnlyDeletes;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
@@ -221,6 +222,12 @@ final class OverdueGuard {
       onChecked.run();
       return;
     }
+    if (isCheckSuspended(submission.transaction())) {
+      environment.schedule(
+          Timing.RETRY_INTERVAL_NANOS,
+          () -> checkReadsSince(snapshot, call, submission, onChecked));
+      return;
+    }
     router.routeRefresh(
         call.session().id,
         submission.readBuckets(),
@@ -257,12 +264,20 @@ final class OverdueGuard {
         .anyMatch(update -> update.key().equals(RestoreFence.COUNTER_KEY))) {
       return false; // No record expires until the restore ends.
     }
+    if (isCheckSuspended(record)) {
+      return true;
+    }
     long overdueMillis = getOverdueMillis();
     return readers.checkExpiringRecords(
         submission.readBuckets(),
         record.snapshot(),
         Math.min(record.snapshot(), getOverdueSnapshot(nowNanos)),
         expiry -> expiry.earliestMillis() <= overdueMillis);
+  }
+
+  /** Returns whether {@code record} must wait until the readers check for overdue records again. */
+  private boolean isCheckSuspended(TransactionRecord record) {
+    return readers.hasSuspendedOverdueChecks() && !hasOnlyDeletes(record);
   }
 
   /** Returns a snapshot after which records were written too recently to be overdue. */

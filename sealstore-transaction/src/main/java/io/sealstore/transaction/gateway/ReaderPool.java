@@ -34,6 +34,9 @@ final class ReaderPool {
   /** With two sources, the pause or crash of one delays no commit. */
   private static final int VERDICT_SOURCE_COUNT = 2;
 
+  /** Exceeds the time for which a failed reader's last snapshot is exempt from overdue checks. */
+  private static final long SUSPENSION_REPORT_EXPIRY_NANOS = Timing.MAX_LAG_NANOS * 3 / 2;
+
   private final Environment environment;
   private final List<RemoteReader> readers = new ArrayList<>();
   private final Map<Peer, RemoteReader> readersByPeer = new HashMap<>();
@@ -50,6 +53,7 @@ final class ReaderPool {
 
   private long turn;
   private long newestSnapshot;
+  private long suspensionEndNanos = Long.MIN_VALUE;
 
   ReaderPool(NodeContext context) {
     this.environment = context.environment();
@@ -144,6 +148,11 @@ final class ReaderPool {
     return !fullReaders.isEmpty();
   }
 
+  /** Returns whether a reader may have just returned overdue records because of full disks. */
+  boolean hasSuspendedOverdueChecks() {
+    return environment.getNanoTime() < suspensionEndNanos;
+  }
+
   /** Returns the id of the reader behind {@code peer}, or an empty string. */
   String getNodeId(Peer peer) {
     RemoteReader reader = readersByPeer.get(peer);
@@ -185,6 +194,7 @@ final class ReaderPool {
                 .noneMatch(reader ->
                     reader.buckets.contains(shardRanges[shard])
                         && reader.expirySnapshot >= snapshot
+                        && !reader.hasIncompleteExpiries
                         && reader.earliestExpiries.stream().noneMatch(expiryFilter));
       } else if (chosen.expirySnapshot < minReportSnapshot
           || chosen.earliestExpiries.stream().anyMatch(expiryFilter)) {
@@ -211,7 +221,12 @@ final class ReaderPool {
       reader.hasNewReport = true;
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
+      if (progress.hasSuspendedOverdueChecks()) {
+        suspensionEndNanos = environment.getNanoTime() + SUSPENSION_REPORT_EXPIRY_NANOS;
+        reader.needsPoll = true;
+      }
       if (progress.isServing()) {
+        reader.hasIncompleteExpiries = progress.hasSuspendedOverdueChecks();
         reader.earliestExpiries = progress.earliestExpiries();
         reader.expirySnapshot = progress.snapshot();
       } else if (!progress.buckets().equals(reader.buckets)) {

@@ -37,6 +37,9 @@ final class RemoteReader {
   /** The snapshot of {@link #earliestExpiries}, or -1 if no report has covered these buckets. */
   long expirySnapshot = -1;
 
+  /** Whether {@link #earliestExpiries} may omit records, because the disks refused deletes. */
+  boolean hasIncompleteExpiries;
+
   boolean needsPoll = true;
   boolean isServing;
   boolean isMemoryFull;

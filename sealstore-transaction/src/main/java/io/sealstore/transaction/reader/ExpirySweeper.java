@@ -179,6 +179,14 @@ final class ExpirySweeper {
             Stream.concat(takenExpiries.stream(), store.findEarliestExpiries().stream()));
   }
 
+  /**
+   * Returns whether the disks refuse deletes, or did so recently that a gateway would not check a
+   * commit with a snapshot of that time.
+   */
+  boolean hasSuspendedOverdueChecks() {
+    return environment.getNanoTime() < diskFullEndNanos + Timing.MAX_LAG_NANOS;
+  }
+
   /** Advances the sweep of {@code state}, which must be readable and recent. */
   void continueSweep(ShardState state) {
     while (!rounds.isEmpty() && hasEnded(rounds.element(), state)) {

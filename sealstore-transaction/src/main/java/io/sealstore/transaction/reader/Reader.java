@@ -110,7 +110,8 @@ public final class Reader {
         isServing && !context.health().isStopping,
         memory.isMemoryFull(),
         shard.buckets(),
-        sweeper.findEarliestExpiries(state.getStore()));
+        sweeper.findEarliestExpiries(state.getStore()),
+        sweeper.hasSuspendedOverdueChecks());
   }
 
   private ShardState createEmptyState() {

@@ -388,7 +388,8 @@ class GatewayTest {
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
         PollReader.class,
-        (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, List.of())));
+        (sender, _) ->
+            sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, List.of(), false)));
     reader.addMessageHandler(
         ShardCompare.class,
         (sender, compare) ->

@@ -203,7 +203,8 @@ class ReaderCallsTest {
       environment.addMessageHandler(
           PollReader.class,
           (sender, _) ->
-              sender.send(new ReaderProgress(getSnapshot(), isServing, false, buckets, List.of())));
+              sender.send(
+                  new ReaderProgress(getSnapshot(), isServing, false, buckets, List.of(), false)));
       environment.addMessageHandler(
           ShardCompare.class,
           (sender, compare) ->

@@ -198,7 +198,12 @@ class ReaderTest extends ReaderFixture {
     assertThat(sendRequest(new PollReader(1, false), ReaderProgress.class))
         .isEqualTo(
             new ReaderProgress(
-                getSnapshotAt(1), true, false, BucketRange.ofShard(0, 2), List.of()));
+                getSnapshotAt(1),
+                true,
+                false,
+                BucketRange.ofShard(0, 2),
+                List.of(),
+                /* hasSuspendedOverdueChecks= */ false));
   }
 
   @Test
