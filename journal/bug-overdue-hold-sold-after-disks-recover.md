@@ -16,7 +16,7 @@ The last report of a failed reader no longer counts as proof that nothing is ove
 
 **Test.** `ExpiryAfterFullDisksScenarioTest`, and `overdue_disk_model.pml` with three mutants. The tester's script sold 0 of 40 holds in three runs.
 
-**What remains.** Neither case was reproduced on the real system, and no fix was attempted, because it would change commits that never met full disks.
+**What remains.** Each case has an expected failure in that class, except for the reservation. None was tried on the real system. No fix was attempted, for lack of time to test a change of ordinary commits.
 
 - The gateway must have a report of the suspension. One that is cut off from all such readers, or has not polled one since the first refusal, commits a purchase whose snapshot is under 1 s old.
   The model's first version failed for this reason, and the check `overdue-disk-all-reports-lost` expects that violation.

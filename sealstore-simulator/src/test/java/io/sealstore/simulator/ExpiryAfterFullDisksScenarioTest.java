@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -24,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A hold becomes overdue while the disks refuse its delete, and then their space returns. */
 class ExpiryAfterFullDisksScenarioTest {
@@ -39,21 +43,46 @@ class ExpiryAfterFullDisksScenarioTest {
 
   @Test
   void commitsNoNewPurchaseOnOverdueHold() {
-    MessageRule sweeps = recoverDisksWithOverdueHold();
+    checkRepeatedPurchases();
+  }
 
-    for (int index = 0; index < 60; index++) {
-      var _ =
-          client.runTransaction(transaction ->
-              transaction
-                  .get(HOLD)
-                  .thenApply(hold -> {
-                    hold.ifPresent(_ -> transaction.put(TICKET, new byte[1]));
-                    return hold.isPresent();
-                  }));
-      cluster.runFor(Duration.ofMillis(100));
-    }
-    sweeps.releaseMessages();
-    cluster.runFor(Duration.ofSeconds(2));
+  @Test
+  @ExpectedToFail(
+      value = "overdue-hold-sold-after-disks-recover: no report arrives",
+      withExceptions = AssertionFailedError.class)
+  void commitsNoPurchaseAtGatewayWithoutReportOfSuspension() {
+    cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.message() instanceof ReaderProgress progress
+                && progress.hasSuspendedOverdueChecks());
+    checkRepeatedPurchases();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "overdue-hold-sold-after-disks-recover: the read is untracked",
+      withExceptions = AssertionFailedError.class)
+  void commitsNoSlowPurchaseOnUntrackedReadOfOverdueHold() {
+    recoverDisksWithOverdueHold();
+    var delay = new CompletableFuture<Boolean>();
+    var _ =
+        client.runTransaction(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)),
+            transaction ->
+                transaction
+                    .getSnapshotView()
+                    .get(HOLD)
+                    .thenCombine(
+                        delay,
+                        (hold, _) -> {
+                          hold.ifPresent(_ -> transaction.put(TICKET, new byte[1]));
+                          return hold.isPresent();
+                        }));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    delay.complete(true);
+    cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
   }
@@ -110,6 +139,26 @@ class ExpiryAfterFullDisksScenarioTest {
 
     commitWrites(writes -> writes.put(TICKET, new byte[1]));
     assertThat(hasRecord(TICKET)).isTrue();
+  }
+
+  private void checkRepeatedPurchases() {
+    MessageRule sweeps = recoverDisksWithOverdueHold();
+
+    for (int index = 0; index < 60; index++) {
+      var _ =
+          client.runTransaction(transaction ->
+              transaction
+                  .get(HOLD)
+                  .thenApply(hold -> {
+                    hold.ifPresent(_ -> transaction.put(TICKET, new byte[1]));
+                    return hold.isPresent();
+                  }));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    sweeps.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
   }
 
   /** Returns the rule that delays the sweeps, 500 ms after the space has returned. */
