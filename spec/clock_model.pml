@@ -18,7 +18,9 @@
 #else
 #define MAX_RATE_PERCENT 110
 #endif
+#ifndef JUMP
 #define JUMP 10
+#endif
 #ifndef SILENCE_LIMIT /* every round from this long after its last reply gets one from the running server */
 #define SILENCE_LIMIT CONFIRMATION_DELAY
 #endif
@@ -33,7 +35,7 @@
 #endif
 #ifdef WITH_SHORT_SUSPENSION
 #define SUSPENSION MAX_DIVERGENCE
-#else
+#elif !defined(SUSPENSION)
 #define SUSPENSION (MAX_MARGIN + 1)
 #endif
 
@@ -125,7 +127,9 @@ inline detect_suspension(runTime) {
   hasDecidedBounds = hasDecidedBounds && !(runTime < lastReplyRunTime && IS_MEMBER_AHEAD);
 #endif
 #ifndef MUTANT_RULE_13_SUSPENSION_NOT_DETECTED
+#ifndef MUTANT_RULE_13_RUN_TIME_EXCESS_IGNORED
   hasDecidedBounds = hasDecidedBounds && EXCESS(runTime) <= MAX_DIVERGENCE;
+#endif
 #if !defined(MUTANT_RULE_13_SILENCE_HIDES_SUSPENSION) && !defined(MUTANT_RULE_13_DRIFT_EXCUSES_CLOCK)
   hasDecidedBounds = hasDecidedBounds && !(EXCEEDS(runTime - lastReplyRunTime, localTime - lastReplyTime) && IS_MEMBER_AHEAD);
 #endif
