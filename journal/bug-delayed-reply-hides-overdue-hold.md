@@ -13,6 +13,6 @@ The tester proposed to measure to the sending of the read, or to let the first r
 **Rejected by reasoning.** Measuring to the sending at the client alone counts the reader's wait too, and the client does not know which copy was answered. Any failover would then fail last attempts needlessly.
 The gateway's time in the first reply would be exact, but every reply that can select a snapshot or a barrier would need it.
 
-**Cost.** One byte or more in each read request of wire format 3. The error is now the request's transit, in the safe direction: if a request is delayed, a hold that became overdue that much after the barrier also repeats the function, or fails a last attempt.
+**Cost.** One byte or more in each read request of wire format 3. The error is now the request's transit, in the safe direction: if a request is delayed, a hold that became overdue that much after the barrier also repeats the function, or [fails a last attempt](bug-delayed-request-fails-single-attempt.md).
 
 **Test.** `ReaderCatchUpScenarioTest.returnsNoOverdueHoldFromDelayedReply`. The model has no durations, so its mutant `rule13_age_includes_reply_delay` shows only the effect.

@@ -19,16 +19,19 @@ These were first left open, because no smaller threshold could close them: a run
 
 | Case | Fix | Cost while the layout servers decide no round |
 |---|---|---|
-| A suspension of under about 1 s | A time to live counts from an overruled clock that is up to 2 s ahead, so the suspension need not be noticed. | A clock that is up to 2 s fast delays expiry by that much. |
-| A suspension of under a tenth of the running host's silence | If that layout server's clock is ahead too, its run time gets no allowance for drift. | A wrong clock and a drift of 1 s during one silence delay expiry by the clock's error. |
-| At tolerance 0, the layout server was down during the suspension | Its return with a clock that is ahead discards the decided round there too. | If that clock is wrong, expiry is late by its error and commits have no time, from its restart or pause until it is corrected. |
+| A suspension of under about 1 s | A time to live counts from an overruled clock that is up to 2 s ahead, so the suspension need not be noticed. That fails if the clock's [replies are late](bug-late-replies-hide-suspension.md). | A clock that is up to 2 s fast delays expiry by that much. |
+| A suspension of under a tenth of the running host's silence | If that layout server's clock is ahead too, its run time gets no allowance for drift. That works [only once](bug-second-suspension-undetected.md). | A wrong clock and a drift of 1 s during one silence delay expiry by the clock's error. |
+| At tolerance 0, the layout server was down during the suspension | Its return with a clock that is ahead discards the decided round there too. | If that clock is wrong, expiry is late by its error and commits have no time, from its restart, its pause or one reply that is over 1 s late until it is corrected. If that server then stops, [so does expiry](bug-tolerance-zero-fast-clock.md). |
 
 **Tests.** `keepsTimeToLiveAfterSuspensionOfUnderOneSecond` and `keepsTimeToLiveIfSuspensionIsUnderOneTenthOfSilence` in `JointSuspensionScenarioTest`, and `ClusterTimeScenarioTest.keepsTimeToLiveIfOnlyLayoutServerWasDownDuringJointSuspension`.
 The searches `clock-short-suspension` and `clock-long-silence` have one mutant each. The model omits tolerance 0. On real processes, a hold of 10 s lived 9.3 s after a suspension of 0.8 s in 4 of 7 runs, and with the fix in 0 of 7.
 
+That commit also changed the model's `SUSPENSION` from 4 to 5 and `JUMP` from 8 to 10, and an independent tester (a model) of the clocks found values for which it fails. The searches `*-at-margin` and their mutants have the former values again.
+`clock-limit-small-jump` and `clock-limit-jump-at-margin` show the cost of the first row, and passed before it. `clock-limit-former-error` shows the last case below.
+
 ## What remains
 
-Each case needs suspensions of over 2 s in total. Its replies equal those of an execution without a suspension, in which the one layout server is wrong. Each test is expected to fail.
+Apart from the bugs that are linked above, each case needs suspensions of over 2 s in total. Its replies equal those of an execution without a suspension, in which the one layout server is wrong. Each test is expected to fail.
 
 | Case | Equal execution | Test in `JointSuspensionScenarioTest` |
 |---|---|---|

@@ -9,6 +9,6 @@
 **Fix.** The reader keeps its earliest due time instead of a result, and compares it for each request with `ClusterClock.estimatePassedMillis`, as a gateway does, and with [the gateway's time](bug-suspended-reader-returns-overdue-hold.md).
 The due time keeps a record that was written with a past expiry time from causing refusals at once.
 
-**Cost.** The reader looks at the head of each expiry queue after each replay step. If its clock is ahead and its readings are over 1 s old, it refuses valid holds, which it formerly did after 2 s without readings.
+**Cost.** The reader looks at the head of each expiry queue after each replay step. If its clock is ahead and its readings are over 1 s old, it refuses valid holds, which it formerly did after 2 s without readings. A read of several keys [keeps waiting](bug-fast-reader-holds-valid-reads.md) after the readings have resumed.
 
 **Tests.** In `ReaderWithoutTimeScenarioTest`: `withholdsOverdueHoldOverOneSecondAfterPause`, and `withholdsOverdueHoldAfterPauseOfGatewaysToo`, in which only the local clock helps.

@@ -12,6 +12,6 @@
 
 **What remains.** A pause that outlasts the suspension by under 1 s, which looks like a jump: [joint-suspension-undetected](bug-joint-suspension-undetected.md).
 
-**Cost.** If one layout server is down and a second returns with a clock that has jumped forward, expiry is late by the jump until either is repaired. The replies are the same as after a suspension, so no rule can distinguish the two.
+**Cost.** If one layout server is down and a second returns with a clock that has jumped forward, expiry is late by the jump until either is repaired. The replies are the same as after a suspension, so no rule can distinguish the two. At tolerance 0, [one fast clock and a short pause](bug-tolerance-zero-fast-clock.md) suffice.
 
 **Tests.** In `JointSuspensionScenarioTest`: `keepsTimeToLiveIfLayoutServerWasDownDuringSuspension`, its variant with a pause, and `expiresHoldOnTimeAfterRestartOfLayoutServerWithKnownClockError`. The searches `clock-restart` and `rule13_restart_hides_suspension` model the restart only.

@@ -12,6 +12,6 @@
 
 **Wrong guess.** Two late clocks of five that are both ahead seemed to report in turns forever, because a detection forgets the other's last reply. In the simulator that ended by itself after 0.3 s.
 
-**Cost.** One more stored reply for each wrong clock.
+**Cost.** One more stored reply for each reported clock, even a right one, which then [hides a second suspension](bug-second-suspension-undetected.md).
 
 **Test.** `ClockRoundRateScenarioTest.keepsRequestRateIfDelayedClockIsAhead`, whose clock requests per 5 s rose from 600 to about 1,400. The model has no round trips.

@@ -92,6 +92,63 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
+  void keepsTimeToLiveAfterFirstSuspensionDuringSilence() {
+    checkSuspensionDuringSilence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-second-suspension-undetected.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveAfterSecondSuspensionDuringSilence() {
+    suspendHosts(SUSPENSION);
+    cluster.runFor(Duration.ofSeconds(2));
+    suspendedHosts.forEach(host -> host.setWallClockError(Duration.ZERO));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    checkSuspensionDuringSilence();
+  }
+
+  private void checkSuspensionDuringSilence() {
+    suspendHosts(Duration.ofSeconds(3));
+    dropRepliesOfRunningHost(Duration.ofSeconds(32));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
+  void keepsTimeToLiveAfterSuspensionIfRepliesAreNotLate() {
+    checkSuspensionWithReplyDelay(Duration.ofMillis(1800), /* replyDelay= */ Duration.ofMillis(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-late-replies-hide-suspension.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveAfterSuspensionOfUnderOneSecondIfRepliesAreLate() {
+    checkSuspensionWithReplyDelay(Duration.ofMillis(900), /* replyDelay= */ Duration.ofMillis(600));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-late-replies-hide-suspension.md",
+      withExceptions = SimulationFailure.class)
+  void keepsTimeToLiveAfterSuspensionOfOverOneSecondIfRepliesAreLate() {
+    checkSuspensionWithReplyDelay(
+        Duration.ofMillis(1800), /* replyDelay= */ Duration.ofMillis(1200));
+  }
+
+  private void checkSuspensionWithReplyDelay(Duration suspension, Duration replyDelay) {
+    holdRepliesOfRunningHost().setDelay(replyDelay.toNanos());
+    cluster.runFor(Duration.ofSeconds(3));
+    suspendHosts(suspension);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+  }
+
+  @Test
   void keepsTimeToLiveAfterRepeatedShortSuspensions() {
     checkRepeatedSuspensions(/* interval= */ Duration.ofSeconds(1));
   }
@@ -216,13 +273,16 @@ class JointSuspensionScenarioTest {
   }
 
   private void dropRepliesOfRunningHost(Duration duration) {
-    MessageRule replies =
-        cluster
-            .getNetwork()
-            .holdMessages(
-                sent -> sent.message() instanceof ClockReply && sent.senderId().equals("node-0"));
+    MessageRule replies = holdRepliesOfRunningHost();
     cluster.runFor(duration);
     replies.dropMessages();
+  }
+
+  private MessageRule holdRepliesOfRunningHost() {
+    return cluster
+        .getNetwork()
+        .holdMessages(
+            sent -> sent.message() instanceof ClockReply && sent.senderId().equals("node-0"));
   }
 
   /** The hold is sent at the start of the running host's {@code silence}. */

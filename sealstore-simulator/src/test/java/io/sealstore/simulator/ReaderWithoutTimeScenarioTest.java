@@ -137,6 +137,42 @@ class ReaderWithoutTimeScenarioTest {
     checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
   }
 
+  @Test
+  void returnsValidHoldAfterReadingsResumeIfClockIsCorrect() {
+    checkReadOfValidHold(/* wallClockError= */ Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-fast-reader-holds-valid-reads.md",
+      withExceptions = AssertionError.class)
+  void returnsValidHoldAfterReadingsResumeIfClockIsAhead() {
+    checkReadOfValidHold(/* wallClockError= */ Duration.ofMinutes(10));
+  }
+
+  private void checkReadOfValidHold(Duration wallClockError) {
+    for (String readerId : List.of("reader-0", "reader-1")) {
+      cluster.getNetwork().getHost(readerId).setWallClockError(wallClockError);
+    }
+    cluster.getNode("reader-1").kill();
+    cluster.runFor(INTERRUPTION);
+    cluster.waitForResult(
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> writes.put(VALID_HOLD, new byte[1], Duration.ofMinutes(5))));
+    MessageRule clockRequests = holdClockRequests(READER_ID_PATTERN);
+    cluster.runFor(Duration.ofMillis(1150));
+
+    // A reader refuses a read of one key, and holds only those of several.
+    var read = client.runReadOnly(view -> view.getAll(List.of(VALID_HOLD, Key.of("seat", "1"))));
+    cluster.runFor(Duration.ofMillis(100));
+    clockRequests.dropMessages();
+    cluster.runFor(Duration.ofMillis(700));
+
+    assertThat(read).isCompletedWithValueMatching(result -> result.value().getFirst().isPresent());
+  }
+
   private MessageRule interruptReaders(Consumer<SimulatedProcess> fault, Duration wallClockError) {
     return interruptNodes(READER_ID_PATTERN, fault, wallClockError);
   }
