@@ -6,6 +6,8 @@
 
 **Cause.** `Committer.resolve_outcome` converts every `NotAppliedError`, also for `invalid_request`, because that error would claim that the commit had no effect.
 
-**Open,** and not attempted, for lack of time. The message names the cause. A fix should raise `ValueError`, and only for the syntax of the id.
+**Fix.** `Client.resolve_outcome` raises `ValueError` if the message of an `invalid_request` names `transactionId`. Every other refusal, and every lookup within a commit, stays unknown.
 
-**Test.** `test_rejects_malformed_transaction_id` in `test_client.py` is expected to fail.
+**Cost.** The client depends on the gateway's message, because the error code is shared.
+
+**Tests.** `test_rejects_malformed_transaction_id` and the one after it in `test_client.py`.

@@ -160,9 +160,16 @@ class Client:
         """Returns the position of the commit that an OutcomeUnknownError names, or None if it has had no effect.
 
         Both answers are final: a commit that is still undecided is cancelled. Any client can call
-        this. Raises OutcomeUnknownError if there is no answer.
+        this. Raises OutcomeUnknownError if there is no answer, and ValueError if transaction_id is malformed.
         """
-        return self._committer.resolve_outcome(transaction_id, Deadline(self._timeout_seconds))
+        try:
+            return self._committer.resolve_outcome(transaction_id, Deadline(self._timeout_seconds))
+        except OutcomeUnknownError as error:
+            cause = error.__cause__
+            # A restore is also refused with invalid_request, but its message names no field.
+            if isinstance(cause, NotAppliedError) and cause.reason == "invalid_request" and "transactionId=" in cause.message:
+                raise ValueError(cause.message) from None
+            raise
 
     def _run_attempts(
         self, function: Callable[[Transaction], T], call: Call, deadline: Deadline

@@ -547,9 +547,12 @@ class ClientTest(unittest.TestCase):
         position = self.client.resolve_outcome(failure.exception.transaction_id)
         self.assertEqual(position, self.client.get_records([self.seat])[0].version)
 
-    @unittest.expectedFailure  # python-malformed-id-stays-unknown
     def test_rejects_malformed_transaction_id(self):
         self.assertRaises(ValueError, self.client.resolve_outcome, "malformed")
+
+    def test_keeps_outcome_unknown_if_refusal_does_not_name_transaction_id(self):
+        client = self.connect_with_faults([lambda _: create_refusal(400, "invalid_request")])
+        self.assertRaises(OutcomeUnknownError, client.resolve_outcome, "unchecked")
 
     def test_resolves_running_call_by_id_of_repeat(self):
         def sell_seat_after_overlapping_call(tx):
