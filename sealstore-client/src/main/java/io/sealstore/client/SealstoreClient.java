@@ -85,7 +85,8 @@ public final class SealstoreClient implements AutoCloseable {
   /**
    * Runs {@code function} on a snapshot that, unless the mode is {@link ReadMode#STALE}, includes
    * every commit acknowledged before the call. It appends nothing to the log, never conflicts and
-   * can read any number of keys. The function runs again only if its snapshot has been discarded.
+   * can read any number of keys. The function runs again only if its snapshot has been discarded or
+   * a later read has met an overdue record.
    *
    * @throws NotAppliedException if a read fails
    */
