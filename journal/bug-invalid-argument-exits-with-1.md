@@ -7,5 +7,6 @@
 **Cause.** Only the errors of the option parser give 2. The client library checks these values, and its exception counts as any other failure.
 
 **Open,** and not attempted, for lack of time. The commands have no effect, so what code 1 promises holds.
+Each command needs its own checks, because `IllegalArgumentException` also reports other failures, such as an invalid line of an `import`.
 
 **Test.** `RecordCommandsTest.exitsWithUsageCodeForInvalidValue` is expected to fail.

@@ -12,3 +12,4 @@ Only `ENOENT` counts as missing. Refusing every last generation without a manife
 **Cost.** One file per generation. A generation that only 0.2.0 or an ordinary `backup` has written lacks it. Nothing in a series reveals the loss of both files, or of the whole newest directory.
 
 **Tests.** `restoresNoOlderGenerationIfNewestManifestIsMissing` and `restoresNoOlderGenerationIfNewestManifestIsUnreadable` in `BackupSeriesTest`.
+`MissingManifestTest.restoresNoOlderGenerationWithoutCompletionMarker` is expected to fail.

@@ -25,4 +25,4 @@ Without a fingerprint, the repeat of a forgotten commit stays unknown after the 
 
 **Tests.** `SharedThreadRepeatScenarioTest.remembersCommitUntilEachOverlappingCallerHasAnswer` and `RepeatTest.returnsNoRecordOfUnidentifiedRequestAfterExpiryOfForgottenCommit`.
 In Python, `test_remembers_commit_until_each_overlapping_caller_has_answer` and `test_returns_no_result_of_later_request_to_repeat_of_forgotten_commit`.
-`remembersCommitAfterAnswerToSequentialCallerOfSameClient` is expected to fail.
+`remembersCommitAfterAnswerToSequentialCallerOfSameClient` and `remembersAcknowledgedCommitOfOverlappingCaller` are expected to fail.

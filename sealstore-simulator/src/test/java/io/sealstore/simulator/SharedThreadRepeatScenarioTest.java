@@ -228,6 +228,23 @@ class SharedThreadRepeatScenarioTest {
     assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-after-key-expiry.md",
+      withExceptions = AssertionFailedError.class)
+  void remembersAcknowledgedCommitOfOverlappingCaller() {
+    var sale = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    cluster.runFor(OPTIONS.timeout());
+    awaitUnknownId(sellSeat(first));
+    cluster.runFor(Duration.ofSeconds(3));
+    awaitUnknownId(sellSeat(first));
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(sale).kind()).isEqualTo(Kind.COMMITTED);
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+  }
+
   private String awaitUnknownId(CompletableFuture<?> call) {
     return cluster.waitForResult(
         call.handle((_, failure) -> ((OutcomeUnknownException) failure).getTransactionId()));

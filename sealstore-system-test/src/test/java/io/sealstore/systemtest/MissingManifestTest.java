@@ -1,0 +1,42 @@
+package io.sealstore.systemtest;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The newest generation of a backup lacks both its manifest and the file {@code completed}. */
+class MissingManifestTest {
+  @TempDir Path directory;
+  private Path series;
+  @AutoClose private ProcessCluster target;
+
+  @BeforeEach
+  void createSeriesAndTarget() throws Exception {
+    series = directory.resolve("series");
+    try (var source = ProcessCluster.startCluster(directory.resolve("source"), 0)) {
+      for (int number = 1; number <= 2; number++) {
+        source.runSubcommand("put", "seat", number, "--value=sold").assertSuccess();
+        // Like a continuous backup of 0.2.0, an ordinary one creates no completion marker.
+        Path generation = series.resolve("generation-00000000" + number);
+        source.runSubcommand("backup", "--to", generation).assertSuccess();
+      }
+    }
+    Files.createFile(series.resolve("continuous.lock"));
+    Files.createFile(series.resolve("retention.lock"));
+    target = ProcessCluster.startCluster(directory.resolve("target"), 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "missing-manifest-restores-older-generation",
+      withExceptions = AssertionError.class)
+  void restoresNoOlderGenerationWithoutCompletionMarker() throws Exception {
+    Files.delete(series.resolve("generation-000000002/manifest"));
+
+    target.runSubcommand("restore", "--from", series).assertFailure("manifest is missing");
+  }
+}
