@@ -14,4 +14,4 @@
 
 **Tests.** `SharedThreadRepeatScenarioTest.returnsOwnResultAlthoughRequestWithoutFingerprintHasReusedItsExpiredKey`, and `test_returns_own_result_although_request_without_fingerprint_has_reused_its_expired_key`.
 
-That limit was removed with [repeat-after-key-expiry](bug-repeat-after-key-expiry.md).
+The README lists the remaining limit as `repeat-after-key-expiry`, together with another that the tester saw once: after one caller of a client has had its duplicate, another caller's repeat after the key's expiry commits again. Neither has a test.

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
 
-from ._commits import Call, Committer, decode_stored_result
+from ._commits import Call, Committer
 from ._contention import Contender, is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways, create_tls_context
@@ -15,7 +15,7 @@ from ._log import KnownLog
 from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
 from ._transaction import CONDITION_PAGE_SIZE, Transaction
 from ._values import IdempotencyKey, Json, Key, Record, Result, T
-from ._values import convert_to_millis, decode_key, encode_bytes, encode_key
+from ._values import convert_to_millis, decode_bytes, decode_key, encode_bytes, encode_key
 
 CONFLICT_REASONS = ("condition_failed", "conflict")
 
@@ -301,7 +301,8 @@ def is_interruption(error: BaseException) -> bool:
 
 
 def decode_result(reply: Json, value: T) -> Result[T]:
-    return Result(int(reply["position"]), reply["duplicate"], decode_stored_result(reply), value)
+    stored_result = decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
+    return Result(int(reply["position"]), reply["duplicate"], stored_result, value)
 
 
 def encode_idempotency_key(key: IdempotencyKey | None) -> Json:

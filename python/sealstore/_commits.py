@@ -10,7 +10,7 @@ from ._contention import is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import TRANSIENT_REASONS, Deadline, Gateways, is_single_copy_refusal
 from ._log import KnownLog
-from ._values import IdempotencyKey, Json, decode_bytes
+from ._values import IdempotencyKey, Json
 
 # A gateway resolves joined ids as one, which has committed if one of its parts has.
 ID_SEPARATOR = "-"
@@ -105,7 +105,7 @@ class Committer:
                 deadline.wait_for_retry(error)
             except BaseException:
                 if key is not None:
-                    report_times = self._share_reports(call, key)
+                    report_times = {call: time.monotonic()}
                     commit = UnknownCommit(call, key, id_reply["logId"], select_stored_result(request), start_time, report_times)
                     self._unknown_commits_by_id[transaction_id] = commit
                 raise
@@ -143,31 +143,19 @@ class Committer:
             for transaction_id in outdated_ids:
                 with suppress(OutcomeUnknownError):
                     self.resolve_outcome(transaction_id, deadline)
-            reply = self._find_earlier_reply(key, commits, deadline, find_duplicate)
+            reply = self._find_earlier_reply(commits, deadline, find_duplicate)
         except BaseException as error:
             for commit in commits.values():
                 commit.report_times_by_call[call] = time.monotonic()
             self._unknown_commits_by_id.update(commits)
-            self._share_reports(call, key)
             if isinstance(error, OutcomeUnknownError):
                 joined_id = self._join_open_ids(error, key, commits)
                 if joined_id != error.transaction_id:
                     raise OutcomeUnknownError(str(error), joined_id) from error
             raise
-        for transaction_id, commit in commits.items():
-            del commit.report_times_by_call[call]
-            if reply is None or not commit.report_times_by_call:
-                self._unknown_commits_by_id.pop(transaction_id, None)
+        for transaction_id in commits:
+            self._unknown_commits_by_id.pop(transaction_id, None)
         return reply
-
-    def _share_reports(self, call: Call, key: IdempotencyKey) -> dict[Call, float]:
-        """Makes the caller of call wait for every commit of its request. Returns the reports to all that wait for one."""
-        report_times = {call: time.monotonic()}
-        for commit in self._unknown_commits_by_id.copy().values():
-            if commit.call.is_of_request(key):
-                commit.report_times_by_call[call] = report_times[call]
-                report_times |= commit.report_times_by_call.copy()
-        return {other_call: report_time for other_call, report_time in report_times.items() if report_time < math.inf}
 
     def _list_calls(self, key: IdempotencyKey) -> list[Call]:
         """Returns the running calls of the request, and those with an unknown outcome, which a call gets before it ends."""
@@ -186,7 +174,6 @@ class Committer:
 
     def _find_earlier_reply(
         self,
-        key: IdempotencyKey,
         commits: dict[str, UnknownCommit],
         deadline: Deadline,
         find_duplicate: Callable[[], Json | None],
@@ -226,9 +213,7 @@ class Committer:
             # After the key's expiry, its record may be that of a later request.
             if committed_reply is not None:
                 return committed_reply
-            # A record without a fingerprint matches every key, so its result is compared too.
-            own_results = [decode_stored_result(commits[open_id].stored_result_field) for open_id in open_ids]
-            if reply is not None and key.fingerprint is not None and decode_stored_result(reply) in own_results:
+            if reply is not None:
                 return reply
             detail = "its idempotency key may have expired"
         except NotAppliedError as error:
@@ -252,10 +237,6 @@ class Committer:
         if position is None:
             raise failure
         return {"position": position, "duplicate": False, **select_stored_result(request)}
-
-
-def decode_stored_result(reply: Json) -> bytes | None:
-    return decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
 
 
 def select_stored_result(request: Json) -> Json:

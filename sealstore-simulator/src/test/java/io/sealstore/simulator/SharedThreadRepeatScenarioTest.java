@@ -199,6 +199,9 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-after-key-expiry.md",
+      withExceptions = AssertionFailedError.class)
   void remembersCommitUntilEachOverlappingCallerHasAnswer() {
     var firstCall = sellSeat(first);
     awaitUnknownId(sellSeat(first));

@@ -7,8 +7,6 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -104,14 +102,10 @@ final class Repeat<T extends @Nullable Object> {
               session.sessionId,
               call.startNanos);
       commit.setOverlappingCommitId(call.getOverlappingCommitId());
-      long callId = session.unresolvedCommits.createCallId();
-      long nowNanos = session.environment.getNanoTime();
-      for (UnknownCommit other :
-          session.unresolvedCommits.listOwnCommits(call.key, call.sessionId)) {
-        commit.copyReports(other);
-        other.recordReport(session.sessionId, callId, nowNanos);
-      }
-      commit.recordReport(session.sessionId, callId, nowNanos);
+      commit.recordReport(
+          session.sessionId,
+          session.unresolvedCommits.createCallId(),
+          session.environment.getNanoTime());
       session.unresolvedCommits.addCommit(commit);
     }
   }
@@ -148,7 +142,6 @@ final class Repeat<T extends @Nullable Object> {
             session.unresolvedCommits.removeCommit(commit);
           } else if (!isRepeat) {
             commits.remove(commit);
-            commit.removeCallers(session.sessionId);
             recordAnswer(commit);
           } else if (failure instanceof OutcomeUnknownException unknown && !unknown.isForgotten()) {
             throw unknown;
@@ -179,7 +172,9 @@ final class Repeat<T extends @Nullable Object> {
     var unused =
         duplicate.handle((value, failure) -> {
           if (failure == null) {
-            handleUsedKey(value);
+            recordAnswer();
+            // After the key's expiry, its record may be that of a later request.
+            result.complete(knownDuplicate != null && mayKeyHaveExpired() ? knownDuplicate : value);
           } else if (failure instanceof NotAppliedException refusal
               && refusal.getReason() == NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED) {
             handleAbsentKey(() -> result.completeExceptionally(failure));
@@ -191,30 +186,11 @@ final class Repeat<T extends @Nullable Object> {
         });
   }
 
-  /** After the key's expiry, its record may be that of a later request. */
-  private void handleUsedKey(TransactionResult<T> duplicate) {
-    boolean mayHaveExpired = mayKeyHaveExpired();
-    if (mayHaveExpired && knownDuplicate == null && !isOfSameRequest(duplicate)) {
-      reportUnknownKey("its idempotency key may have expired and been used by another request");
-    } else {
-      recordAnswer();
-      result.complete(mayHaveExpired && knownDuplicate != null ? knownDuplicate : duplicate);
-    }
-  }
-
-  /** A record without a fingerprint matches every key, so its result is compared too. */
-  private boolean isOfSameRequest(TransactionResult<T> duplicate) {
-    byte[] storedResult = duplicate.storedResult().orElse(null);
-    return key.fingerprint().isPresent()
-        && commits.stream().anyMatch(commit -> Arrays.equals(commit.storedResult, storedResult));
-  }
-
   /** The key has no record of this request, but may have that of another. */
   private void handleAbsentKey(Runnable onNewRequest) {
     if (mayAwaitRestore()) {
       reportUnknownKey("the cluster was created anew, and a restore may still bring its key");
     } else if (!mayKeyHaveExpired()) {
-      commits.forEach(commit -> commit.removeCallers(session.sessionId));
       recordAnswer();
       onNewRequest.run();
     } else if (knownDuplicate != null) {
@@ -243,7 +219,7 @@ final class Repeat<T extends @Nullable Object> {
   }
 
   private void recordAnswer(UnknownCommit commit) {
-    if (commit.recordAnswer(callId)) {
+    if (commit.recordAnswer(session.sessionId)) {
       session.unresolvedCommits.removeCommit(commit);
     }
   }
@@ -294,9 +270,7 @@ final class Repeat<T extends @Nullable Object> {
   }
 
   private void reportUnknownOutcome(@Nullable Throwable failure) {
-    var openCommits = new LinkedHashSet<>(commits);
-    openCommits.addAll(session.unresolvedCommits.listOwnCommits(key, session.sessionId));
-    for (UnknownCommit commit : openCommits) {
+    for (UnknownCommit commit : commits) {
       commit.recordReport(session.sessionId, callId, session.environment.getNanoTime());
       // A concurrent repeat that got an answer has removed it.
       session.unresolvedCommits.removeCommit(commit);

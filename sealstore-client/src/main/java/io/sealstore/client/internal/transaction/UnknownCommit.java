@@ -54,24 +54,10 @@ final class UnknownCommit {
         || callersByCallId.values().stream().anyMatch(caller -> caller.sessionId() == sessionId);
   }
 
-  /** The session's next calls are new requests. */
-  void removeCallers(long sessionId) {
-    callersByCallId.values().removeIf(caller -> caller.sessionId() == sessionId);
-  }
-
-  /** The sender's callers that wait for {@code other}, of the same request, wait for this too. */
-  void copyReports(UnknownCommit other) {
-    other.callersByCallId.forEach((callId, caller) -> {
-      if (caller.sessionId() == senderSessionId && !caller.isRepeating()) {
-        callersByCallId.put(callId, caller);
-      }
-    });
-  }
-
-  /** Returns whether no other caller waits for an answer. */
-  boolean recordAnswer(long callId) {
+  /** Returns whether no other session waits for an answer. */
+  boolean recordAnswer(long sessionId) {
     isAnswered = true;
-    callersByCallId.remove(callId);
+    callersByCallId.values().removeIf(caller -> caller.sessionId() == sessionId);
     return callersByCallId.isEmpty();
   }
 

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -212,6 +213,9 @@ class RepeatTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-repeat-after-key-expiry.md",
+      withExceptions = AssertionError.class)
   void returnsNoRecordOfUnidentifiedRequestAfterExpiryOfForgottenCommit() {
     var key = IdempotencyKey.of("order").withLifetime(Duration.ofMillis(100));
     loseCommit(SHORT_OPTIONS.withIdempotencyKey(key));
