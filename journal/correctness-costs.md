@@ -4,8 +4,9 @@
 
 [Benchmarks](../docs/benchmarks.md#14-cpus) has the runs of `onsale` beside 0.2.0, three each, alternately. Every audit passed, and no run had a refusal.
 
-- The median latency at 100,000 visits/s grew from 2.4 to 3.4 ms. The second fsync of each group is the likely cause; no fix was measured alone.
-- The closed loop's median fell from 250,000 to 205,000 commits/s, and the ranges do not overlap. Gateways, readers and storage nodes each use 2 to 3 us more per commit.
+- On `42a3f0a8`, the median latency at 100,000 visits/s grew from 2.5 to 3.6 ms, and the closed loop's median fell from 220,000 to 193,000 commits/s. Those two ranges of rates overlap.
+- On the earlier `f88fc02d`, that latency grew from 2.4 to 3.4 ms. The second fsync of each group is the likely cause; no fix was measured alone.
+- Its closed loop reached 205, 179 and 205 thousand commits/s, against 232, 264 and 250. Gateways, readers and storage nodes each use 2 to 3 us more per commit.
   After the first fixes (`5288b522`), noisier runs had shown 231,000 against 210,000, and 3.1 ms.
 - After the append window came to limit every burst (`2e434509`), three more pairs ran on a noisier host. In the closed loop, 0.2.0 reached 191, 173 and 213 thousand commits/s, and 0.3.0 reached 177, 126 and 211.
   The medians at 100,000 visits/s were 3.2, 3.3 and 2.9 ms, against 3.7, 4.2 and 3.3 ms. Nothing was refused, and every audit passed. The spread hides any cost of that change.
