@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what the client API returned against the log: values, outcomes and real-time order. */
@@ -76,6 +77,16 @@ final class HistoryOracle {
     attempts.add(attempt);
     operation.lastAttempt = attempt;
     return attempt;
+  }
+
+  /**
+   * Returns the attempt that has written {@code record}, unless it puts no value of the workload.
+   */
+  Optional<Attempt> findAttempt(TransactionRecord record) {
+    return record.mutations().stream()
+        .filter(write -> write.key().getTable().equals(KeySpace.TABLE) && !write.isDelete())
+        .findFirst()
+        .map(put -> attempts.get(ByteBuffer.wrap(put.value()).getInt()));
   }
 
   /** Returns the highest position that any client has got as a result. */
@@ -163,10 +174,7 @@ final class HistoryOracle {
   void reportUndecidedRepeat(Operation repeat, Operation first) {
     reportNotApplied(repeat);
     EXACTLY_ONCE.check(
-        first.clientId.equals(repeat.clientId)
-            && first.idempotencyKey != null
-            && repeat.idempotencyKey != null
-            && first.idempotencyKey.name().equals(repeat.idempotencyKey.name()),
+        first.hasSameClientAndKey(repeat),
         "%s has failed with the transaction id of %s, which has another client or idempotency key",
         repeat,
         first);
@@ -260,8 +268,7 @@ final class HistoryOracle {
     if (mutations.stream().allMatch(Mutation::isDelete)) {
       return; // The transaction is a scenario's, a reader's or the Deleter's.
     }
-    Mutation put = mutations.stream().filter(write -> !write.isDelete()).findFirst().orElseThrow();
-    Attempt attempt = attempts.get(ByteBuffer.wrap(put.value()).getInt());
+    Attempt attempt = findAttempt(record).orElseThrow();
     Operation operation = attempt.operation;
     checkSingleCommit(operation, position);
     REAL_TIME_ORDER.check(

@@ -25,6 +25,9 @@ final class Operation {
 
   @Nullable Attempt lastAttempt;
 
+  /** The monotonic clock of its client after the call, or {@link Long#MAX_VALUE} until then. */
+  long endNanos = Long.MAX_VALUE;
+
   /** The position at which the log has committed it, or 0. */
   long commitPosition;
 
@@ -53,6 +56,17 @@ final class Operation {
     this.idempotencyKey = idempotencyKey;
     this.startNanos = startNanos;
     this.earlierAbandonedCount = earlierAbandonedCount;
+  }
+
+  boolean isRunning() {
+    return endNanos == Long.MAX_VALUE;
+  }
+
+  boolean hasSameClientAndKey(Operation other) {
+    return clientId.equals(other.clientId)
+        && idempotencyKey != null
+        && other.idempotencyKey != null
+        && idempotencyKey.name().equals(other.idempotencyKey.name());
   }
 
   boolean hasWrites() {

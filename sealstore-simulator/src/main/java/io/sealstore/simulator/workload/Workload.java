@@ -50,6 +50,7 @@ public final class Workload {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final HistoryOracle history;
+  private final JoinedIdOracle joinedIds;
   private final OperationRunner runner;
   private final Deleter deleter;
   private final FeedSubscriber feed;
@@ -70,6 +71,8 @@ public final class Workload {
     this.simulation = cluster.getSimulation();
     this.random = simulation.getRandom();
     this.history = new HistoryOracle(cluster.getVerdictOracle());
+    this.joinedIds = new JoinedIdOracle(history, unknownOperationsById, openOperations);
+    cluster.getNetwork().observeSends(joinedIds::observeSend);
     var keys = new KeySpace(simulation);
     this.runner =
         new OperationRunner(simulation, cluster.getVerdictOracle().getModel(), history, keys);
@@ -254,6 +257,7 @@ public final class Workload {
       TransactionResult<?> result,
       @Nullable Throwable failure,
       long nowNanos) {
+    operation.endNanos = nowNanos;
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (simulation.isTracing()) {
       simulation.writeTrace("end " + operation + " " + (cause == null ? result : cause));
@@ -286,13 +290,7 @@ public final class Workload {
       case OutcomeUnknownException unknown
           when unknownOperationsById.containsKey(
               PrintableIds.splitId(unknown.getTransactionId()).get(0)) -> {
-        for (String id : PrintableIds.splitId(unknown.getTransactionId())) {
-          // The other ids are those of overlapping calls that are running or have committed.
-          Operation first = unknownOperationsById.get(id);
-          if (first != null) {
-            history.reportUndecidedRepeat(operation, first);
-          }
-        }
+        joinedIds.checkIds(operation, PrintableIds.splitId(unknown.getTransactionId()));
         endOperation(operation, "earlier_outcome_unknown");
       }
       case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());
