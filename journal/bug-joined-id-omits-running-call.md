@@ -14,6 +14,7 @@ and of an overlapping call that has committed meanwhile. Java does not reuse the
 **Wrong guess.** Registering a commit when it is sent is not enough. If B gets its acknowledgement before the repeat fails, it is neither running nor unknown.
 
 **Limit.** A call that is still running can send another commit after the repeat has failed. Only its own answer covers that one.
+The fix also misses [future-timeout-omits-call](bug-future-timeout-omits-call.md), and has caused [id-names-earlier-payment](bug-id-names-earlier-payment.md). Both are open.
 
 **Cost.** A map entry for each running call with a key, and a slot for each commit that overlaps with another call of its request. It was not measured.
 

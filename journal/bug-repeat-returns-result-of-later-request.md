@@ -14,4 +14,4 @@
 
 **Tests.** `SharedThreadRepeatScenarioTest.returnsOwnResultAlthoughRequestWithoutFingerprintHasReusedItsExpiredKey`, and `test_returns_own_result_although_request_without_fingerprint_has_reused_its_expired_key`.
 
-The README lists the remaining limit as `repeat-after-key-expiry`, together with another that the tester saw once: after one caller of a client has had its duplicate, another caller's repeat after the key's expiry commits again. Neither has a test.
+The README lists the remaining limit as `repeat-after-key-expiry`, together with another that the tester saw once: after one caller of a client has had its duplicate, another caller's repeat after the key's expiry commits again. [Both are open](bug-repeat-after-key-expiry.md), with tests that are expected to fail.

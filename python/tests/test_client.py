@@ -653,6 +653,31 @@ class ClientTest(unittest.TestCase):
         self.add_payment(self.client, receipt="other")
         self.assertRaises(OutcomeUnknownError, self.add_payment, client)
 
+    def test_commits_new_request_with_deleted_key_after_abandoned_call(self):
+        def run_abandoned_call(_):
+            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+
+        client = self.connect_with_faults([run_abandoned_call, drop_reply] + [deny_request] * 6)
+        for _ in range(5):
+            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+            self.advance_clock(1000)
+        self.assertTrue(self.add_payment(client).is_duplicate)
+        client.delete_idempotency_key(self.partition)
+        self.assertFalse(self.add_payment(client).is_duplicate)
+        self.assertEqual(self.client.get_counter(self.counter), 160)
+
+    @unittest.expectedFailure  # id-names-earlier-payment
+    def test_omits_commit_with_deleted_key_from_id_of_new_request(self):
+        def run_overlapping_call(_):
+            self.add_payment(client)
+
+        client = self.connect_with_faults([run_overlapping_call, None, deny_request, None, deny_request])
+        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
+        client.delete_idempotency_key(self.partition)
+        with self.assertRaises(OutcomeUnknownError) as failure:
+            self.add_payment(client)
+        self.assertIsNone(self.client.resolve_outcome(failure.exception.transaction_id))
+
     def test_commits_new_request_with_expired_key_although_lookup_fails(self):
         key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
         client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)

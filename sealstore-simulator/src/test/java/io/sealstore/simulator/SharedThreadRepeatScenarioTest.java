@@ -11,11 +11,13 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -244,6 +246,87 @@ class SharedThreadRepeatScenarioTest {
     replies.releaseMessages();
     assertThat(cluster.waitForResult(sale).kind()).isEqualTo(Kind.COMMITTED);
     cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+  }
+
+  @Test
+  void commitsNewRequestWithDeletedKeyAfterAbandonedCall() {
+    var abandonedCall = sellSeat(first);
+    awaitUnknownId(sellSeat(first));
+    awaitUnknownId(abandonedCall);
+    for (int repeatCount = 0; repeatCount < 8; repeatCount++) {
+      cluster.runFor(Duration.ofSeconds(3));
+      awaitUnknownId(sellSeat(first));
+    }
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+    cluster.waitForResult(first.deleteIdempotencyKey(TransactionOptions.DEFAULT, "payment"));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-id-names-earlier-payment.md",
+      withExceptions = AssertionFailedError.class)
+  void omitsCommitWithDeletedKeyFromIdOfNewRequest() {
+    var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
+    cluster.runFor(OPTIONS.timeout().dividedBy(2));
+    var sale = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    awaitUnknownId(refusedCall);
+    replies.releaseMessages();
+    cluster.waitForResult(sale);
+    cluster.waitForResult(first.deleteIdempotencyKey(TransactionOptions.DEFAULT, "payment"));
+    MessageRule requests = cluster.holdMessages(CommitRequest.class);
+
+    String newRequestId = awaitUnknownId(sellSeat(first));
+
+    requests.dropMessages();
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, newRequestId)))
+        .isEqualTo(Optional.empty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-future-timeout-omits-call.md",
+      withExceptions = AssertionFailedError.class)
+  void resolvesCallWhoseFutureHasTimedOutByIdOfRepeat() {
+    var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
+    cluster.runFor(OPTIONS.timeout().dividedBy(2));
+    var sale = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    awaitUnknownId(refusedCall);
+    // orTimeout does the same, but by the real clock.
+    sale.completeExceptionally(new TimeoutException());
+
+    String repeatId = awaitUnknownId(sellSeat(first));
+
+    replies.releaseMessages();
+    var outcome = cluster.waitForResult(second.resolveOutcome(OPTIONS, repeatId));
+    boolean isSold = cluster.waitForResult(sellSeat(first)).isDuplicate();
+    assertThat(outcome.isPresent()).isEqualTo(isSold);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-answer-during-running-call-pays-twice.md",
+      withExceptions = AssertionFailedError.class)
+  void remembersCommitForCallThatRunsDuringAnswer() {
+    var sale = sellSeat(first);
+    cluster.runFor(OPTIONS.timeout().dividedBy(2));
+    MessageRule requests =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof CommitRequest request
+                    && request.transaction().mutations().stream()
+                        .anyMatch(write -> !write.isDelete()));
+    var lostCall = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(10)));
+    awaitUnknownId(sale);
+    replies.releaseMessages();
+    cluster.waitForResult(sellSeat(first));
+    awaitUnknownId(lostCall);
+    requests.dropMessages();
 
     assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
   }

@@ -10,6 +10,7 @@ import static io.sealstore.client.internal.ScriptedCluster.getValue;
 import static io.sealstore.protocol.transaction.VersionedValue.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncTransaction;
@@ -35,6 +36,7 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -335,6 +337,30 @@ class RepeatTest {
     cluster.refuseRequest(CommitRequest.class, Refusal.Reason.PERMISSION_DENIED);
 
     assertThat(getValue(result).value()).isFalse();
+  }
+
+  @Test
+  void allocatesLinearMemoryForOverlappingUnknownCommits() {
+    // This call loads the classes, and gives the others an origin position.
+    loseCommit(SHORT_OPTIONS.withIdempotencyKey("other order"));
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    while (calls.size() < 500) {
+      calls.add(
+          cluster.client.commitConditionally(
+              SHORT_OPTIONS, List.of(), writes -> writes.delete(SEAT)));
+      if (cluster.isNextRequest(ReadRequest.class)) {
+        cluster.answerRead(SNAPSHOT);
+      }
+      cluster.receiveRequest(CommitRequest.class);
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    cluster.advanceTime(110);
+
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    calls.forEach(call -> getFailure(call, OutcomeUnknownException.class));
+    assertThat(allocatedBytes / calls.size()).isLessThan(16 << 10);
   }
 
   private TransactionRecord loseCommit() {
