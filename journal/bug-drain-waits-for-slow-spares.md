@@ -13,7 +13,7 @@ A wrong guess was that any spare with a slow disk triggers it. One that has alwa
 
 **Fix of the second cause.** A spare that counts as slow rewrites its state file every 10 s, so it counts as fast 50 s after its disk has recovered. `drain` names the spares whose disks are slow or full.
 
-**Cost.** A disk that is slow only under load becomes eligible sooner. The rewrite of every 60 s cleared it after 5 minutes.
+**Cost.** A disk that is slow only under load becomes eligible sooner. The rewrite of every 60 s cleared it after 5 minutes. A very slow spare [fails `/ready` more often](bug-probe-repeats-disk-stalls.md).
 
 **Open.** `drain` still waits while every spare is slow. As an experiment, a member that `wasDrained` accepted any preferred spare, and all three tests passed. That was not kept.
 It gives up a complete, fast replica for one whose repair may never catch up, and with a second slow member every commit waits for a slow disk. `wasDrained` also outlasts a restart, so two such slow nodes could keep replacing each other.

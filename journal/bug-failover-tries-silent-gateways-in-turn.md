@@ -22,6 +22,7 @@ Each figure is one run on a busy machine: nine gateways on one CPU, and 3,000 TL
 | 7 | 2.1 | 31.6 | 3,220 |
 
 **Cost.** Up to two more connection attempts per client and outage. With three paused, every variant opened about 1,280 connections. 60,000 clients were not measured.
+Clients with slow uploads [can stall for much longer](bug-probes-stall-slow-uploads.md) than before.
 
 **Still open.** More than three silent gateways in a row cost as much as before, and a new TLS connection whose first two are silent probes only after its 3 s timeout.
 A fix needs a sign of life that is cheaper than a handshake.

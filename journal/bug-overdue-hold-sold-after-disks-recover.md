@@ -13,6 +13,7 @@ The last report of a failed reader no longer counts as proof that nothing is ove
 **Not tried.** The tester proposed to check each commit with puts in that time, instead of refusing it. That would refuse less, but change the reports on which table scans wait.
 
 **Cost.** Puts resume up to 5 s later (4.8 s in the tester's script), and a waiting commit can time out with an unknown outcome in that time. One byte per report in wire format 3.
+If the disks fill again within that time, [the refusals continue](bug-alternating-disks-starve-puts.md).
 
 **Test.** `ExpiryAfterFullDisksScenarioTest`, and `overdue_disk_model.pml` with three mutants. The tester's script sold 0 of 40 holds in three runs.
 
@@ -21,3 +22,5 @@ The last report of a failed reader no longer counts as proof that nothing is ove
 - The gateway must have a report of the suspension. One that is cut off from all such readers, or has not polled one since the first refusal, commits a purchase whose snapshot is under 1 s old.
   The model's first version failed for this reason, and the check `overdue-disk-all-reports-lost` expects that violation.
 - Reads return overdue records for up to 2 s after space has returned. An attempt that makes such a read untracked or under a reservation, and commits after the refusals have ended, is not checked.
+
+A tester later showed on the real system that [a purchase with only deletes](bug-delete-only-commit-on-overdue-hold-after-disks-recover.md) is not covered either.

@@ -20,7 +20,8 @@ Each variant ran `SlowDiskLoadScenarioTest` with 12 seeds. Its other scenarios p
 
 The third variant still let the pause double the base, and left 29 to 68 unknown outcomes in the reproduction. Three runs with the fix had 0, 2 and 0.
 
-**Cost.** A gateway learns a higher latency one round trip later. With disk operations of 700 ms, it committed 4% less after losses.
+**Cost.** A gateway needs a second lightly loaded round trip to learn a higher latency. With disk operations of 700 ms, it committed 4% less after losses.
+If the load rises first, [hundreds of commits are refused](bug-ignored-latency-sample-causes-refusals.md) in about 10 s.
 
 **Limits.** Two consecutive round trips that are both delayed still count as slow disks.
 

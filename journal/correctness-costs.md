@@ -28,7 +28,10 @@ These costs were not measured alone:
 | Fix | Cost |
 |---|---|
 | No recovery from a clean stop's mark, which a volume snapshot can restore | After any stop of the whole cluster, a missing member needs `declare-lost` |
-| No purchase on an overdue hold after full disks | If they refused an expiry, puts resume up to 5 s later |
+| No purchase on an overdue hold after full disks | If they refused an expiry, puts resume up to 5 s later. If they fill every 4 or 5 s, [1 to 3% of puts commit](bug-alternating-disks-starve-puts.md) instead of 82% |
+| One pause no longer raises the base latency | On slow fsyncs, a burst can get [about 400 refusals](bug-ignored-latency-sample-causes-refusals.md) in 10 s instead of none |
+| A Java client probes further gateways | With slow uploads and two silent gateways, it [can stall for 41 s](bug-probes-stall-slow-uploads.md) instead of under 10 s |
+| A slow spare probes its disk | With fsyncs of 6 s, it [failed `/ready`](bug-probe-repeats-disk-stalls.md) 14 times in 160 s instead of 4 |
 | Leases at the layout nodes | Trims wait 15 s after the layout servers have restarted |
 | Slow replicas no longer evict each other | A planned epoch change pauses commits for up to 0.9 s, instead of 50 ms, if a member is slow |
 | Long attempts no longer starve | Writers wait for a long attempt that they used to abort: 2.5 s instead of under 40 ms in `long-attempts`. [Other waits](bug-reservation-limits.md) are still held to 40 ms |

@@ -16,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,65 @@ class ErasureScenarioTest {
     runCheckpoint();
 
     assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "interrupted-repair-keeps-deleted-value",
+      withExceptions = AssertionError.class)
+  void erasesValueFromSpareThatLeftDuringRepair() throws IOException {
+    restartStorageNodes();
+    drainSpareDuringRepair();
+    runCheckpoint();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasesValueByCheckpointBeforeRestartDespiteInterruptedRepair() throws IOException {
+    runCheckpoint();
+    restartStorageNodes();
+    drainSpareDuringRepair();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  /** The spare stores only the first page of its repair. */
+  private void drainSpareDuringRepair() {
+    var client = new ScenarioClient(cluster).getApi();
+    var random = new Random(1);
+    for (int index = 0; index < 20; index++) {
+      byte[] padding = new byte[500_000];
+      random.nextBytes(padding);
+      cluster.waitForResult(
+          client.runTransaction(transaction -> {
+            transaction.put(Key.of(ScenarioClient.TABLE, "padding"), padding);
+            return CompletableFuture.completedFuture(true);
+          }));
+    }
+    List<SimulatedNode> replicas = cluster.getReplicas(0);
+    String spareId =
+        cluster.getNodes(Role.STORAGE).stream()
+            .filter(node -> !replicas.contains(node))
+            .findFirst()
+            .orElseThrow()
+            .getId();
+    var pageCount = new AtomicInteger();
+    cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.receiverId().equals(spareId)
+                && sent.message() instanceof StoredEntries page
+                && !page.entries().isEmpty()
+                && pageCount.incrementAndGet() > 1);
+    replicas.getFirst().kill();
+    cluster.pollUntil("the second page of the repair is held", () -> pageCount.get() > 1);
+    replicas.getFirst().start();
+    cluster.pollUntil(
+        "the spare has left the stripe",
+        () -> requestDrain(cluster, spareId) && cluster.isFullyReplicated());
   }
 
   /** The new replica stores the checkpoint, then the earlier entries, and then the trim. */

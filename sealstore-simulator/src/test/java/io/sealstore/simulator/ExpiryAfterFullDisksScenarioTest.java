@@ -32,6 +32,7 @@ import org.opentest4j.AssertionFailedError;
 /** A hold becomes overdue while the disks refuse its delete, and then their space returns. */
 class ExpiryAfterFullDisksScenarioTest {
   private static final Key HOLD = Key.of("hold", "seat");
+  private static final Key UNSOLD = Key.of("unsold", "seat");
   private static final Key TICKET = Key.of("ticket", "seat");
 
   @AutoClose
@@ -141,24 +142,86 @@ class ExpiryAfterFullDisksScenarioTest {
     assertThat(hasRecord(TICKET)).isTrue();
   }
 
-  private void checkRepeatedPurchases() {
-    MessageRule sweeps = recoverDisksWithOverdueHold();
+  @Test
+  @ExpectedToFail(
+      value = "delete-only-commit-on-overdue-hold-after-disks-recover",
+      withExceptions = AssertionError.class)
+  void commitsNoDeleteThatDependsOnOverdueHold() {
+    commitWrites(writes -> writes.put(UNSOLD, new byte[1]));
 
+    repeatPurchases(recoverDisksWithOverdueHold(), writes -> writes.delete(UNSOLD));
+
+    assertThat(hasRecord(UNSOLD)).as("isUnsold").isTrue();
+  }
+
+  @Test
+  void commitsNoDeleteThatDependsOnOverdueHoldWithoutFullDisks() {
+    commitWrites(writes -> writes.put(UNSOLD, new byte[1]));
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    MessageRule sweeps = holdSweeps(cluster);
+    cluster.runFor(Duration.ofMillis(5500));
+
+    repeatPurchases(sweeps, writes -> writes.delete(UNSOLD));
+
+    assertThat(hasRecord(UNSOLD)).as("isUnsold").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "alternating-disks-starve-puts", withExceptions = AssertionError.class)
+  void acceptsPutsBetweenFullPeriodsWhileRecordsExpire() {
+    assertThat(countPutsBetweenFullPeriods(Duration.ofMillis(100))).isEqualTo(6);
+  }
+
+  @Test
+  void acceptsPutsBetweenFullPeriodsWithoutExpiries() {
+    assertThat(countPutsBetweenFullPeriods(Duration.ofMinutes(1))).isEqualTo(6);
+  }
+
+  /** Sends one put without reads 2 s after each of six periods with full disks. */
+  private int countPutsBetweenFullPeriods(Duration expiryInterval) {
+    commitWrites(writes -> {
+      for (int index = 1; index <= 300; index++) {
+        writes.put(
+            Key.of("hold", "seat-" + index), new byte[1], expiryInterval.multipliedBy(index));
+      }
+    });
+    int commitCount = 0;
+    for (int index = 0; index < 6; index++) {
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
+      cluster.runFor(Duration.ofSeconds(2));
+      var put =
+          client.runTransaction(transaction -> {
+            transaction.put(TICKET, new byte[1]);
+            return CompletableFuture.completedFuture(true);
+          });
+      cluster.runFor(Duration.ofSeconds(1));
+      commitCount += put.isDone() && !put.isCompletedExceptionally() ? 1 : 0;
+    }
+    return commitCount;
+  }
+
+  private void checkRepeatedPurchases() {
+    repeatPurchases(recoverDisksWithOverdueHold(), writes -> writes.put(TICKET, new byte[1]));
+
+    assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
+  }
+
+  private void repeatPurchases(MessageRule sweeps, Consumer<WriteOperations> writer) {
     for (int index = 0; index < 60; index++) {
       var _ =
           client.runTransaction(transaction ->
               transaction
                   .get(HOLD)
                   .thenApply(hold -> {
-                    hold.ifPresent(_ -> transaction.put(TICKET, new byte[1]));
+                    hold.ifPresent(_ -> writer.accept(transaction));
                     return hold.isPresent();
                   }));
       cluster.runFor(Duration.ofMillis(100));
     }
     sweeps.releaseMessages();
     cluster.runFor(Duration.ofSeconds(2));
-
-    assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
   }
 
   /** Returns the rule that delays the sweeps, 500 ms after the space has returned. */

@@ -60,6 +60,18 @@ class SlowSpareScenarioTest {
     assertThat(cluster.getLayout().epoch()).isEqualTo(epoch);
   }
 
+  @Test
+  @ExpectedToFail(value = "probe-repeats-disk-stalls", withExceptions = AssertionError.class)
+  void reportsNoStallOfSlowIdleSpare() {
+    replaceSlowReplica();
+    slowNode.setDiskLatency(Duration.ofSeconds(6).toNanos());
+
+    boolean hasStalled =
+        cluster.tryPollUntil(() -> slowNode.getHealth().isDiskStalled(), Duration.ofMinutes(3));
+
+    assertThat(hasStalled).as("hasStalled").isFalse();
+  }
+
   private void replaceSlowReplica() {
     var client = new ScenarioClient(cluster);
     slowNode.setDiskLatency(SLOW_DISK_LATENCY.toNanos());

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives an established TLS connection with the JDK's blocking client. */
 @ParameterizedClass
@@ -250,6 +251,28 @@ class TlsSocketTest {
 
     assertReceived(createFrame(createWrite(5, 10)));
     assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "java-upload-progress-undetected", withExceptions = AssertionError.class)
+  void reportsQueuedBytesOfPartlyReceivedFrame() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    Peer peer = client.join();
+    int entryBytes = 1 << 20;
+    int stepBytes = 16 << 10;
+    server.host.execute(() -> peer.send(createWrite(1, entryBytes)));
+
+    long maxErrorBytes = 0;
+    for (int readBytes = stepBytes; readBytes <= entryBytes; readBytes += stepBytes) {
+      socket.getInputStream().skipNBytes(stepBytes);
+      long queuedBytes =
+          CompletableFuture.supplyAsync(peer::getQueuedBytes, server.host)
+              .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      maxErrorBytes = Math.max(maxErrorBytes, Math.abs(queuedBytes - (entryBytes - readBytes)));
+    }
+
+    // The receiver buffers up to 128 KiB in its kernel, and one TLS record.
+    assertThat(maxErrorBytes).isLessThanOrEqualTo(160 << 10);
   }
 
   private Socket createSplittingSocket() {

@@ -81,6 +81,26 @@ class AppendWindowTest {
     assertThat(estimateDrainNanosAfterSlowAppend(newWindow)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "ignored-latency-sample-causes-refusals",
+      withExceptions = AssertionError.class)
+  void detectsNoSaturationAtLatencyOfOneSmallAppend() {
+    assertThat(estimateDrainNanosAfterSmallAppend(COMPLETION_NANOS)).isZero();
+  }
+
+  @Test
+  void detectsNoSaturationAtLatencyOfTwoSmallAppends() {
+    var newWindow = new AppendWindow();
+    for (int index = 0; index < 2; index++) {
+      long sendNanos = index * COMPLETION_NANOS;
+      newWindow.recordSend(100, sendNanos);
+      newWindow.recordCompletion(100, 100, sendNanos, sendNanos, sendNanos + COMPLETION_NANOS);
+    }
+
+    assertThat(estimateDrainNanosAfterSlowAppend(newWindow)).isZero();
+  }
+
   /** A small append of {@code latencyNanos} precedes a slow one that fills a new window. */
   private static long estimateDrainNanosAfterSmallAppend(long latencyNanos) {
     var newWindow = new AppendWindow();

@@ -16,14 +16,17 @@ import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.runtime.Peer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pings of further gateways while the TLS handshake after a timeout is unanswered. */
 class GatewayProbeTest {
@@ -128,6 +131,49 @@ class GatewayProbeTest {
     }
 
     assertThat(result).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(value = "probes-stall-slow-uploads", withExceptions = AssertionError.class)
+  void completesSlowUploadDespiteTwoSilentGateways() {
+    assertThat(measureRequestDuration(Duration.ofMillis(1750))).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void completesFastUploadDespiteTwoSilentGateways() {
+    assertThat(measureRequestDuration(Duration.ZERO)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  /** The first two of five gateways are silent. A ping waits behind the request's upload. */
+  private Duration measureRequestDuration(Duration uploadDuration) {
+    cluster.core.setGatewayIds(List.of("g0", "g1", "g2", "g3", "g4"));
+    Set<String> silentIds = new HashSet<>();
+    Set<Peer> uploadingPeers = new HashSet<>();
+    var result = startRead();
+
+    while (!result.isDone()) {
+      while (cluster.hasRequests()) {
+        ClientMessage request = cluster.receiveRequest(ClientMessage.class);
+        Peer gateway = cluster.getLastPeer();
+        if (silentIds.size() < 2) {
+          silentIds.add(cluster.getLastGatewayId());
+        }
+        boolean isSilent = silentIds.contains(cluster.getLastGatewayId());
+        if (request instanceof ReadRequest) {
+          cluster.isHandshakePending = isSilent;
+          uploadingPeers.add(gateway);
+          if (!isSilent) {
+            var reply = new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v")));
+            cluster.schedule(uploadDuration.toNanos(), () -> deliverIfOpen(gateway, reply));
+          }
+        } else if (!isSilent && !uploadingPeers.contains(gateway)) {
+          deliverIfOpen(gateway, new Pong(request.requestId(), List.of()));
+        }
+      }
+      cluster.advanceTime(1);
+    }
+    assertThat(result).isCompleted();
+    return Duration.ofNanos(cluster.getNanoTime());
   }
 
   private void deliverIfOpen(Peer gateway, ClientMessage reply) {
