@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permissions and rotation on a cluster of processes with mutual TLS. */
 class SecureClusterTest {
@@ -196,6 +197,31 @@ class SecureClusterTest {
       target.killNodes();
       Files.delete(copyDirectory.resolve("authority.pem"));
       runCommand("credentials", "add-authority", "--config", clusterFile).assertSuccess();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "add-authority-trusts-one-outdated-node",
+      withExceptions = AssertionError.class)
+  void addsNoAuthorityToTrustFileOfOneOutdatedNode(@TempDir Path outdatedDirectory)
+      throws Exception {
+    try (var outdatedCluster =
+        new ProcessCluster(outdatedDirectory, LocalTopology.createDefault(0))) {
+      startWithTls(outdatedCluster);
+      // In this cluster file, only reader-1 has the authorities of the operator's ca.crt.
+      Path credentials = Files.createDirectories(outdatedDirectory.resolve("operator/credentials"));
+      Files.copy(outdatedDirectory.resolve("credentials/ca.crt"), credentials.resolve("ca.crt"));
+      Path clusterFile = credentials.resolveSibling("cluster.toml");
+      Files.writeString(
+          clusterFile,
+          Files.readString(cluster.getClusterFile())
+              .replace(
+                  cluster.getNode("reader-1").address().toString(),
+                  outdatedCluster.getNode("reader-1").address().toString()));
+
+      runCommand("credentials", "add-authority", "--config", clusterFile)
+          .assertFailure("has other authorities");
     }
   }
 

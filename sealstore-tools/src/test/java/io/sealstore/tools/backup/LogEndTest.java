@@ -7,6 +7,7 @@ import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogEndTest {
   private static final Instant BACKUP_TIME = Instant.parse("2027-03-01T12:00:00Z");
@@ -20,6 +21,27 @@ class LogEndTest {
     assertThat(isRefused(LEGACY, sourceOffset, sourceOffset + 100_000_000)).isFalse();
     assertThat(isRefused(LEGACY, restoredOffset, restoredOffset + 1)).isFalse();
     assertThat(isRefused(/* logId= */ 7, sourceOffset, restoredOffset)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "second-legacy-restore-joins-series",
+      withExceptions = AssertionError.class)
+  void detectsLegacyRestoreBeforeEndOfBackup() {
+    long sourceOffset = StartOffsets.convertToOffset(BACKUP_TIME.minusSeconds(3600));
+    long restoredOffset = StartOffsets.convertToOffset(BACKUP_TIME.minusSeconds(3));
+
+    assertThat(isRefused(LEGACY, sourceOffset, restoredOffset)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "own-backup-refused-after-legacy-restore",
+      withExceptions = AssertionError.class)
+  void acceptsRestoredLegacyLogThatGrewAfterItsBackup() {
+    long backupOffset = StartOffsets.convertToOffset(BACKUP_TIME.minusSeconds(3));
+
+    assertThat(isRefused(LEGACY, backupOffset, backupOffset + 430_000)).isFalse();
   }
 
   private static boolean isRefused(long logId, long backupOffset, long logOffset) {
