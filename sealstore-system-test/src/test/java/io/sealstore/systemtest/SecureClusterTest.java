@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permissions and rotation on a cluster of processes with mutual TLS. */
 class SecureClusterTest {
@@ -201,9 +200,6 @@ class SecureClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "add-authority-trusts-one-outdated-node",
-      withExceptions = AssertionError.class)
   void addsNoAuthorityToTrustFileOfOneOutdatedNode(@TempDir Path outdatedDirectory)
       throws Exception {
     try (var outdatedCluster =

@@ -135,8 +135,8 @@ public final class CredentialIssuer {
 
   /**
    * Without the signing key, only the nodes can reveal an outdated file of authorities. Fails if
-   * nodes answer and none has the same authorities. A cluster whose certificates have expired
-   * cannot start, so no answer is required.
+   * any node answers with other authorities. A cluster whose certificates have expired cannot
+   * start, so no answer is required.
    */
   public void checkTrustFileIfKeyIsMissing() throws IOException {
     if (Files.exists(authorityFile)) {
@@ -147,15 +147,19 @@ public final class CredentialIssuer {
             readTrustedCertificates().stream()
                 .map(X509Certificate::getSubjectX500Principal)
                 .toList());
-    List<Set<Principal>> replies =
+    List<String> differingNodeIds =
         config.nodes().parallelStream()
-            .map(node -> AuthorityProbe.fetchAuthorityNames(node.address()))
-            .filter(names -> !names.isEmpty())
+            .filter(node -> {
+              Set<Principal> names = AuthorityProbe.fetchAuthorityNames(node.address());
+              return !names.isEmpty() && !names.equals(localNames);
+            })
+            .map(NodeConfig::id)
             .toList();
-    if (!replies.isEmpty() && !replies.contains(localNames)) {
+    if (!differingNodeIds.isEmpty()) {
       throw new IllegalArgumentException(
-          "file=%s has other authorities than the running nodes; copy ca.crt from a node"
-              .formatted(trustFile));
+          ("file=%s has other authorities than nodes=%s; give every node the ca.crt of the latest"
+                  + " rotation step, then copy ca.crt from a node")
+              .formatted(trustFile, differingNodeIds));
     }
   }
 
