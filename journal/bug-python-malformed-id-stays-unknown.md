@@ -11,3 +11,6 @@
 **Cost.** The client depends on the gateway's message, because the error code is shared.
 
 **Tests.** `test_rejects_malformed_transaction_id` and the one after it in `test_client.py`.
+
+**Still open: python-non-string-id-stays-unknown.** A later tester (a model) passed `None`, the `transaction_id` of a failed `delete_range`. The gateway's message for a wrong type differs, so the outcome stays unknown.
+No fix was attempted; a check of the type before the request should suffice. `test_rejects_transaction_id_that_is_no_string` is expected to fail.

@@ -14,3 +14,6 @@ for repeats that are less than the key's lifetime apart, and `HistoryOracle` now
 
 **Wrong guess.** The tighter oracles were expected to find a bug, and 700 seeds found none. The first version of the read fault also hit state files, and 20 of 300 seeds then ended
 in the documented refusal to start (unreadable-state-file-stops-node) or declared the device failed: the simulated files are smaller than the block that the device check reads.
+
+**Joined ids.** Since a repeat's id [names running and committed calls](bug-joined-id-omits-running-call.md), `JoinedIdOracle` is less strict than the check before it, as an independent tester (a model) found by reading.
+It accepts an overlapping commit although the key was deleted since, which hides id-names-earlier-payment; one unmapped id of the session for each running call; and the id of such a call's earlier attempt. No check detects an omitted part.

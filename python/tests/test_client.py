@@ -550,6 +550,10 @@ class ClientTest(unittest.TestCase):
     def test_rejects_malformed_transaction_id(self):
         self.assertRaises(ValueError, self.client.resolve_outcome, "malformed")
 
+    @unittest.expectedFailure  # python-non-string-id-stays-unknown
+    def test_rejects_transaction_id_that_is_no_string(self):
+        self.assertRaises(ValueError, self.client.resolve_outcome, None)
+
     def test_keeps_outcome_unknown_if_refusal_does_not_name_transaction_id(self):
         client = self.connect_with_faults([lambda _: create_refusal(400, "invalid_request")])
         self.assertRaises(OutcomeUnknownError, client.resolve_outcome, "unchecked")
