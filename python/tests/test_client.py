@@ -118,6 +118,17 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((record.expiry_time, absent_record, seat.value), (expiry_time, None, b""))
         self.assertAlmostEqual(seat.expiry_time.timestamp(), time.time() + 3600, delta=TIMEOUT_SECONDS)
 
+    @unittest.expectedFailure  # python-get-all-mixes-snapshots
+    def test_reads_one_snapshot_after_earlier_read_of_one_key(self):
+        def read_around_other_commit(transaction):
+            if transaction.get(self.seat) is None:
+                self.client.run_transaction(lambda other: [other.put(key, "sold") for key in keys])
+            observed_values.append(transaction.get_all(keys))
+
+        keys, observed_values = [self.seat, self.create_key("other")], []
+        self.client.run_transaction(read_around_other_commit)
+        self.assertNotIn([None, b"sold"], observed_values)
+
     def test_keeps_expiry_after_failed_put(self):
         def put_twice(transaction):
             transaction.put(self.seat, "held", expiry_time)
