@@ -41,3 +41,5 @@ On `2006feb2`, no set of these failed:
 On `1e2fa95c`, the complete check had no failure. The longest gaps were 1.4 s among the 171,051 sets of up to three links, and 1.5 s among the shared and the random ones.
 
 **Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `498`, `3470` and `3905`. Each runs its set with 40 seeds.
+
+On `c30482b5`, all 180,146 sets passed, with a longest gap of 1,618 ms.
