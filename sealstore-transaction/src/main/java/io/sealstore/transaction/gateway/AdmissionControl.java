@@ -238,7 +238,8 @@ final class AdmissionControl {
               kind == ClientCall.Kind.LONG_POLL ? null : requests.startRequest(),
               startMeasurement(kind),
               /* commitId= */ null,
-              /* deadlineNanos= */ Long.MAX_VALUE);
+              /* deadlineNanos= */ Long.MAX_VALUE,
+              /* replyHandler= */ null);
       addLoad(call, 1);
       if (!isContinuation) {
         concurrency.recordNewTransaction(/* isAdmitted= */ true);

@@ -16,12 +16,14 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An admitted request. Exactly one reply ends it and returns its share of the gateway's memory.
  *
  * @param commitId the transaction whose later copies this call also answers
+ * @param replyHandler if not null, this is one step of the request, and its reply goes there
  */
 record ClientCall(
     AdmissionControl admission,
@@ -32,7 +34,8 @@ record ClientCall(
     CompletionTracker.@Nullable Cohort cohort,
     LatencySampler.@Nullable Measurement measurement,
     @Nullable TransactionId commitId,
-    long deadlineNanos) {
+    long deadlineNanos,
+    @Nullable Consumer<ClientMessage> replyHandler) {
   /** Appending a smaller commit again costs little. */
   private static final long MIN_LARGE_COMMIT_BYTES = 256 << 10;
 
@@ -68,7 +71,23 @@ record ClientCall(
         cohort,
         measurement,
         id,
-        nowNanos + timeoutNanos);
+        nowNanos + timeoutNanos,
+        replyHandler);
+  }
+
+  /** Returns a step of this request, whose reply does not end it. */
+  ClientCall createStep(Consumer<ClientMessage> onReply) {
+    return new ClientCall(
+        admission,
+        session,
+        kind,
+        requestId,
+        sizeBytes,
+        cohort,
+        measurement,
+        commitId,
+        deadlineNanos,
+        onReply);
   }
 
   /** Returns whether the client no longer waits for the reply. */
@@ -119,6 +138,10 @@ record ClientCall(
   }
 
   private void finishCall(ClientMessage reply) {
+    if (replyHandler != null) {
+      replyHandler.accept(reply);
+      return;
+    }
     if (measurement != null) {
       measurement.recordEnd();
     }

@@ -8,6 +8,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
@@ -24,7 +25,10 @@ import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
+import io.sealstore.transaction.gateway.request.RequestContext;
 import io.sealstore.transaction.time.ClusterClock;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,7 +221,10 @@ public final class Gateway {
     if (call == null) {
       return;
     }
-    call = call.startCommit(request, environment.getNanoTime());
+    runCommit(call.startCommit(request, environment.getNanoTime()), request);
+  }
+
+  private void runCommit(ClientCall call, CommitRequest request) {
     if (request.conditions().isEmpty()) {
       batcher.addCommit(call, request);
     } else {
@@ -271,5 +278,33 @@ public final class Gateway {
     boolean isContinuation = selector.mode() == SnapshotSelector.Mode.EXACT;
     return admission.admitRequest(
         admission.getSession(client), Kind.READ, requestId, priority, isContinuation, sizeBytes);
+  }
+
+  /** Runs the steps of {@code call}. */
+  final class CallContext implements RequestContext {
+    private final ClientCall call;
+    private final Priority priority;
+
+    CallContext(ClientCall call, Priority priority) {
+      this.call = call;
+      this.priority = priority;
+    }
+
+    @Override
+    public void runCommit(CommitRequest request, Consumer<ClientMessage> onReply) {
+      Gateway.this.runCommit(call.createStep(onReply), request);
+    }
+
+    @Override
+    public void readKeys(
+        SnapshotSelector selector, List<Key> keys, Consumer<ClientMessage> onReply) {
+      router.routeRead(
+          new ReadRouter.ReadOptions(call.session().id, priority), selector, keys, onReply);
+    }
+
+    @Override
+    public void sendReply(ClientMessage reply) {
+      call.sendReply(reply);
+    }
   }
 }
