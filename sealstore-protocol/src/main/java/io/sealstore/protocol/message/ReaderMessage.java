@@ -1,5 +1,6 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
@@ -101,6 +102,13 @@ public sealed interface ReaderMessage extends Message {
   @WireId(57)
   record ShardCompare(long sessionId, long passedMillis, CompareQuery request)
       implements ReaderMessage {}
+
+  /**
+   * From a reader to a gateway: logs a purge of {@code keys}, whose records have expired at {@code
+   * snapshot} (rule 13). The answer is a {@code CommitReply} or a refusal.
+   */
+  @WireId(49)
+  record PurgeRequest(long requestId, long snapshot, List<Key> keys) implements ReaderMessage {}
 
   /** From a gateway or a reader to any node. The reply repeats both fields. */
   @WireId(21)
