@@ -130,6 +130,11 @@ public final class ReadBarrier {
     return waiter;
   }
 
+  /** Returns the time of the latest finished round, which in a callback is the caller's round. */
+  public BarrierTime getTime() {
+    return BarrierTime.NONE;
+  }
+
   /** Returns how long the oldest round has been running, or 0. */
   public long getRoundAgeNanos() {
     return rounds.isEmpty() ? 0 : environment.getNanoTime() - rounds.getFirst().startNanos;

@@ -1,5 +1,6 @@
 package io.sealstore.protocol.transaction;
 
+import io.sealstore.Key;
 import io.sealstore.Limits;
 import java.util.List;
 
@@ -19,6 +20,8 @@ public record TransactionRecord(
     ReadSet reads,
     List<Mutation> mutations,
     List<CounterUpdate> counterUpdates) {
+  /** The most keys of one purge. */
+  public static final int MAX_PURGE_KEY_COUNT = Limits.MAX_RECORD_KEYS;
 
   public TransactionRecord {
     Limits.checkLimit(
@@ -35,6 +38,24 @@ public record TransactionRecord(
         id, originPosition, originPosition, ReadSet.EMPTY, List.of(), List.of());
   }
 
+  /** Returns the removal of the records of {@code keys}, which are absent at {@code snapshot}. */
+  public static TransactionRecord ofPurge(TransactionId id, long snapshot, List<Key> keys) {
+    var reads = new ReadSet(keys.stream().mapToLong(Key::getHash).toArray(), List.of());
+    return new TransactionRecord(
+        id, snapshot, snapshot, reads, keys.stream().map(Mutation::ofExpiry).toList(), List.of());
+  }
+
+  /** Returns the start of a {@link Pin}. Any other record that has {@code pinId} ends it. */
+  public static TransactionRecord ofPin(
+      TransactionId id, long originPosition, long pinId, ReadSet claimedReads) {
+    ReadSet reads = claimedReads.withValidity(Validity.UNLIMITED).withPinId(pinId);
+    return new TransactionRecord(id, originPosition, originPosition, reads, List.of(), List.of());
+  }
+
+  public TransactionRecord withReads(ReadSet newReads) {
+    return new TransactionRecord(id, originPosition, snapshot, newReads, mutations, counterUpdates);
+  }
+
   /** Returns this record with another snapshot and the same origin position. */
   public TransactionRecord withSnapshot(long newSnapshot) {
     return new TransactionRecord(id, originPosition, newSnapshot, reads, mutations, counterUpdates);
@@ -45,7 +66,25 @@ public record TransactionRecord(
   }
 
   public boolean isCancellation() {
-    return getWriteCount() == 0;
+    return getWriteCount() == 0 && !isPin();
+  }
+
+  public boolean isPin() {
+    return getWriteCount() == 0 && reads.validity().pinId() != Validity.NO_PIN && !reads.isEmpty();
+  }
+
+  public boolean isPurge() {
+    for (int index = 0; index < mutations.size(); index++) {
+      if (mutations.get(index).kind() == Mutation.Kind.EXPIRE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether log time can change the verdict. */
+  public boolean dependsOnTime() {
+    return reads.validity().isLimited();
   }
 
   /** Returns the size that {@link Limits#MAX_RECORD_BYTES} limits. */

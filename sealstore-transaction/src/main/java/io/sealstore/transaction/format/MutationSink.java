@@ -1,6 +1,7 @@
 package io.sealstore.transaction.format;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,12 @@ public interface MutationSink {
       int valueOffset,
       int valueSize,
       long expiryMillis);
+
+  /**
+   * Receives each change of log time, before the mutations at {@code position}. It holds for the
+   * snapshots from {@code position} on. Of several calls for one position, the last counts.
+   */
+  default void setLogTime(long position, LogTime time) {}
 
   /** Applies a mutation that is not part of an entry. A null {@code value} deletes. */
   default void applyMutation(long position, Key key, byte @Nullable [] value) {

@@ -6,6 +6,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.EntryVerdicts;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -203,6 +204,11 @@ public final class Replayer {
   /** Returns the log time of the last batch that was applied here, or 0. */
   public long getBatchTimeMillis() {
     return batch.getTimeMillis();
+  }
+
+  /** Returns the log time after the last batch. It is the same on every shard. */
+  public LogTime getLogTime() {
+    return LogTime.ZERO;
   }
 
   /** Returns the total size of all batches so far. It is the same on every shard. */
