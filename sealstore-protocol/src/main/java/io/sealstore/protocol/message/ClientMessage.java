@@ -4,7 +4,6 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.runtime.Timing;
@@ -16,6 +15,7 @@ import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -44,18 +44,12 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /**
-   * Has one value per requested key, of which at least one is not omitted.
-   *
-   * @param overdueMillis if a value was overdue at the time of {@link
-   *     SnapshotSelector#referenceAgeMillis}, the expiry time through which it was, or else 0
-   */
+  /** Has one value per requested key, of which at least one is not omitted. */
   @WireId(2)
-  record ReadReply(
-      long requestId, long snapshot, List<VersionedValue> values, @Varint long overdueMillis)
+  record ReadReply(long requestId, long snapshot, List<VersionedValue> values, ReadTime time)
       implements ClientMessage {
     public ReadReply(long requestId, long snapshot, List<VersionedValue> values) {
-      this(requestId, snapshot, values, 0);
+      this(requestId, snapshot, values, ReadTime.NONE);
     }
   }
 
@@ -80,8 +74,6 @@ public sealed interface ClientMessage extends Message {
   /**
    * If {@code hasMore}, the range may continue after {@code lastSortKey}. That can be a deleted
    * record's, so {@code rows} may be empty.
-   *
-   * @param overdueMillis as in {@link ReadReply}
    */
   @WireId(4)
   record ScanReply(
@@ -90,11 +82,11 @@ public sealed interface ClientMessage extends Message {
       List<Row> rows,
       boolean hasMore,
       byte[] lastSortKey,
-      @Varint long overdueMillis)
+      ReadTime time)
       implements ClientMessage {
     public ScanReply(
         long requestId, long snapshot, List<Row> rows, boolean hasMore, byte[] lastSortKey) {
-      this(requestId, snapshot, rows, hasMore, lastSortKey, 0);
+      this(requestId, snapshot, rows, hasMore, lastSortKey, ReadTime.NONE);
     }
   }
 
@@ -102,8 +94,8 @@ public sealed interface ClientMessage extends Message {
    * Appends a record.
    *
    * @param isResubmission whether a copy may already be in the log (rule 9)
-   * @param readBuckets a {@link BucketSet} of the transaction's reads, whose hashes do not show
-   *     their shards
+   * @param hasReadUnpurgedRecord whether the gateway should look for expired records among the
+   *     written keys, and purge them first
    * @param conditions if any, the transaction has no reads: the gateway checks these at a snapshot
    *     of its own, and the verdict is {@code CANCELLED} if one does not hold
    * @param isBarrierFirst whether the first comparison of the conditions waits for a read barrier
@@ -115,7 +107,7 @@ public sealed interface ClientMessage extends Message {
       Priority priority,
       boolean isResubmission,
       TransactionRecord transaction,
-      BucketSet readBuckets,
+      boolean hasReadUnpurgedRecord,
       List<Condition> conditions,
       Contention contention,
       RetryRead retryRead,
@@ -144,7 +136,7 @@ public sealed interface ClientMessage extends Message {
           priority,
           isResubmission,
           transaction,
-          BucketSet.ALL,
+          /* hasReadUnpurgedRecord= */ false,
           conditions,
           Contention.NONE,
           RetryRead.NONE,
@@ -161,6 +153,7 @@ public sealed interface ClientMessage extends Message {
    *     each mutation
    * @param mismatches empty, or the conditions that fail at {@code snapshot}, which includes the
    *     watermark of a read barrier
+   * @param time that of {@code values}, or of the last comparison of the conditions
    */
   @WireId(6)
   record CommitReply(
@@ -169,11 +162,12 @@ public sealed interface ClientMessage extends Message {
       boolean isFromLog,
       long snapshot,
       List<VersionedValue> values,
-      List<Mismatch> mismatches)
+      List<Mismatch> mismatches,
+      ReadTime time)
       implements ClientMessage {
     /** Creates a reply without values. */
     public CommitReply(long requestId, Outcome outcome, boolean isFromLog) {
-      this(requestId, outcome, isFromLog, 0, List.of(), List.of());
+      this(requestId, outcome, isFromLog, 0, List.of(), List.of(), ReadTime.NONE);
     }
   }
 
@@ -369,8 +363,12 @@ public sealed interface ClientMessage extends Message {
 
   /** Has the conditions that fail at {@code snapshot}, in the order of the request. */
   @WireId(31)
-  record CompareReply(long requestId, long snapshot, List<Mismatch> mismatches)
-      implements ClientMessage {}
+  record CompareReply(long requestId, long snapshot, List<Mismatch> mismatches, ReadTime time)
+      implements ClientMessage {
+    public CompareReply(long requestId, long snapshot, List<Mismatch> mismatches) {
+      this(requestId, snapshot, mismatches, ReadTime.NONE);
+    }
+  }
 
   /**
    * Queues for a reservation, or asks again about one that is queued.

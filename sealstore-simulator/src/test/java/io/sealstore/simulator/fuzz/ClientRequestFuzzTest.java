@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.sealstore.Key;
 import io.sealstore.Position;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MessageCodec;
@@ -120,7 +119,7 @@ class ClientRequestFuzzTest {
                         Priority.NORMAL,
                         /* isResubmission= */ false,
                         record,
-                        BucketSet.ALL,
+                        /* hasReadUnpurgedRecord= */ true,
                         List.of(Condition.ofVersion(key, 1)),
                         new Contention(Contention.NO_RESERVATION, /* isLastAttempt= */ false),
                         RetryRead.NONE,
@@ -190,7 +189,7 @@ class ClientRequestFuzzTest {
         request.priority(),
         request.isResubmission(),
         record,
-        request.readBuckets(),
+        request.hasReadUnpurgedRecord(),
         request.conditions(),
         request.contention(),
         request.retryRead(),

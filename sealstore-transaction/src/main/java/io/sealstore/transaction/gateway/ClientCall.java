@@ -109,7 +109,7 @@ record ClientCall(
     finishCall(
         switch (reply) {
           case ReadReply read ->
-              new ReadReply(requestId, read.snapshot(), read.values(), read.overdueMillis());
+              new ReadReply(requestId, read.snapshot(), read.values(), read.time());
           case ValidateReply validation ->
               new ValidateReply(requestId, validation.snapshot(), validation.outcome());
           case ScanReply scan ->
@@ -119,7 +119,7 @@ record ClientCall(
                   scan.rows(),
                   scan.hasMore(),
                   scan.lastSortKey(),
-                  scan.overdueMillis());
+                  scan.time());
           case TableScanReply page ->
               new TableScanReply(
                   requestId, page.snapshot(), page.shardCount(), page.rows(), page.resumeToken());

@@ -159,8 +159,7 @@ final class CommitBatcher {
             request.transaction(),
             request.isResubmission(),
             request.priority(),
-            request.contention(),
-            request.readBuckets()),
+            request.contention()),
         (submission, outcome, isFromLog) ->
             conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog));
   }

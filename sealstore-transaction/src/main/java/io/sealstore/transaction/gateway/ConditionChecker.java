@@ -256,7 +256,8 @@ final class ConditionChecker {
               isFromLog,
               comparison.snapshot(),
               List.of(),
-              comparison.mismatches()));
+              comparison.mismatches(),
+              comparison.time()));
     }
   }
 }

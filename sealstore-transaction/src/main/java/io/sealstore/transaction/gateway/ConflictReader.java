@@ -58,7 +58,8 @@ final class ConflictReader {
                     isFromLog,
                     read.snapshot(),
                     read.values(),
-                    List.of()));
+                    List.of(),
+                    read.time()));
           } else {
             call.sendOutcome(outcome, isFromLog);
           }

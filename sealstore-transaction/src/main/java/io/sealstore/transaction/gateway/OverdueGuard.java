@@ -103,7 +103,7 @@ final class OverdueGuard {
               || !hasExpired(first.values(), VersionedValue::expiryMillis, overdueMillis)) {
             call.sendReply(reply);
           } else if (read.selector().mode() != Mode.FRESH) {
-            call.sendReply(new ReadReply(0, first.snapshot(), first.values(), overdueMillis));
+            call.sendReply(new ReadReply(0, first.snapshot(), first.values(), first.time()));
           } else if (read.keys().size() > 1) {
             router.routeRead(options, read.selector(), read.keys(), call::sendReply);
           } else {
@@ -130,7 +130,7 @@ final class OverdueGuard {
                     page.rows(),
                     page.hasMore(),
                     page.lastSortKey(),
-                    overdueMillis));
+                    page.time()));
           } else {
             call.sendReply(reply);
           }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -86,7 +85,7 @@ final class SweepGateway {
             Priority.NORMAL,
             /* isResubmission= */ false,
             transaction,
-            BucketSet.ALL,
+            /* hasReadUnpurgedRecord= */ false,
             List.of(),
             contention,
             RetryRead.NONE,

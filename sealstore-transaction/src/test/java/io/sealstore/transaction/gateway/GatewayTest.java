@@ -8,7 +8,6 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Group;
@@ -296,7 +295,7 @@ class GatewayTest {
             NORMAL,
             /* isResubmission= */ false,
             record,
-            BucketSet.ALL,
+            /* hasReadUnpurgedRecord= */ false,
             List.of(),
             Contention.NONE,
             RetryRead.NONE,

@@ -2,14 +2,15 @@ package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.internal.request.RequestDispatcher;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's function: its snapshot (rule 8), its reads and its writes. */
-final class Attempt implements Validation.Source {
+final class Attempt {
   static final String ENDED_DETAIL = "the transaction attempt has ended";
 
   final TransactionContext transaction;
@@ -30,9 +31,6 @@ final class Attempt implements Validation.Source {
   private long logId = LogIds.NONE;
   private long firstReadNanos;
 
-  /** When the served {@link #snapshot} arrived, which is not before it was selected. */
-  private long snapshotNanos;
-
   /** The versions that were taken from {@link LastCommit}, until a reader confirms them. */
   private List<Condition> reusedVersions = List.of();
 
@@ -40,6 +38,9 @@ final class Attempt implements Validation.Source {
 
   /** The values at {@link #snapshot} that arrived with the previous attempt's conflict. */
   private Map<Key, VersionedValue> prefetchedValues = Map.of();
+
+  /** That of the reply that has selected {@link #snapshot}. */
+  private ReadTime snapshotTime = ReadTime.NONE;
 
   private boolean isSelectingSnapshot;
   private @Nullable List<AttemptRead<?>> waitingReads;
@@ -51,8 +52,6 @@ final class Attempt implements Validation.Source {
   private @Nullable AttemptRead<?> deferredRead;
 
   private boolean hasUntrackedReads;
-  private boolean hasOverdueRecord;
-  private boolean hasOverdueRecordBeforeBarrier;
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
 
@@ -64,20 +63,17 @@ final class Attempt implements Validation.Source {
     return snapshot != NO_POSITION;
   }
 
-  @Override
-  public TransactionContext getTransaction() {
-    return transaction;
-  }
-
-  @Override
-  public long getSnapshot() {
+  long getSnapshot() {
     return snapshot;
   }
 
   /** Returns the log of the snapshot, or {@link LogIds#NONE} without one. */
-  @Override
-  public long getLogId() {
+  long getLogId() {
     return logId;
+  }
+
+  ReadTime getSnapshotTime() {
+    return snapshotTime;
   }
 
   long getFirstReadNanos() {
@@ -86,34 +82,6 @@ final class Attempt implements Validation.Source {
 
   boolean hasUntrackedReads() {
     return hasUntrackedReads;
-  }
-
-  /**
-   * Returns whether a read has returned a new one of the {@link OverdueRecords}, unless its delete
-   * makes this attempt's commit conflict anyway. Before the first barrier, a record that was
-   * overdue at this attempt's snapshot counts as one, but a result without writes is validated.
-   */
-  boolean needsRetryAfterExpiry(boolean isCommit) {
-    return isCommit
-        ? hasUntrackedReads && (hasOverdueRecord || hasOverdueRecordBeforeBarrier)
-        : hasOverdueRecord;
-  }
-
-  /**
-   * Notes a record of a reply that has {@code overdueMillis}, and returns whether it is one of the
-   * {@link OverdueRecords}.
-   */
-  boolean checkExpiry(Key key, long version, long expiryMillis, long overdueMillis) {
-    if (overdueMillis == 0 || expiryMillis == Mutation.NO_EXPIRY || expiryMillis > overdueMillis) {
-      return false;
-    }
-    OverdueRecords records = transaction.getSnapshotPolicy().getOverdueRecords();
-    hasOverdueRecordBeforeBarrier |= !transaction.getSnapshotPolicy().isFreshEnough();
-    if (records == null || !records.existedAtBarrier(version)) {
-      return false;
-    }
-    hasOverdueRecord |= records.tryAddRecord(key);
-    return true;
   }
 
   /** Makes the read of {@code key} the only one on which the result depends. */
@@ -139,9 +107,12 @@ final class Attempt implements Validation.Source {
     }
   }
 
-  /** Starts this attempt at the snapshot of the {@code values} of the keys of {@code writes}. */
-  void acceptPrefetchedValues(
-      long valueSnapshot, List<Mutation> writes, List<VersionedValue> values) {
+  /**
+   * Starts this attempt at the snapshot of {@code conflict}, which has the values of {@code
+   * writes}.
+   */
+  void acceptPrefetchedValues(List<Mutation> writes, CommitReply conflict) {
+    List<VersionedValue> values = conflict.values();
     prefetchedValues = new HashMap<>();
     for (int index = 0; index < values.size(); index++) {
       if (!values.get(index).isOmitted()) {
@@ -149,7 +120,8 @@ final class Attempt implements Validation.Source {
       }
     }
     firstReadNanos = transaction.getSession().dispatcher.readClock();
-    selectSnapshot(valueSnapshot);
+    selectSnapshot(conflict.snapshot(), conflict.time());
+    reads.addReply(conflict.time());
   }
 
   /** Returns the values of all {@code keys} if {@code read} needs no round trip, or else null. */
@@ -242,26 +214,11 @@ final class Attempt implements Validation.Source {
 
   SnapshotSelector createSelector() {
     SnapshotPolicy policy = transaction.getSnapshotPolicy();
-    SnapshotSelector selector =
-        policy.addAgeOfReadOnlyCall(
-            hasServedSnapshot() ? SnapshotSelector.ofExact(snapshot) : policy.createSelector());
-    OverdueRecords records = policy.getOverdueRecords();
-    if (records == null && !hasServedSnapshot()) {
-      return selector;
-    }
-    if (hasServedSnapshot() && policy.hasReservation()) {
-      selector = selector.withReservedSnapshotAgeMillis(computeAgeMillis(snapshotNanos));
-    }
-    return selector.withReferenceAgeMillis(
-        computeAgeMillis(records == null ? snapshotNanos : records.getBarrierNanos()));
-  }
-
-  private long computeAgeMillis(long timeNanos) {
-    return NANOSECONDS.toMillis(transaction.getSession().dispatcher.getRecentNanos() - timeNanos);
+    return hasServedSnapshot() ? SnapshotSelector.ofExact(snapshot) : policy.createSelector();
   }
 
   /** Returns whether {@code read} may use its reply. If not, this method has failed the read. */
-  boolean acceptReply(AttemptRead<?> read, long replySnapshot) {
+  boolean acceptReply(AttemptRead<?> read, long replySnapshot, ReadTime time) {
     if (rejectRead(read)) {
       return false;
     }
@@ -276,11 +233,12 @@ final class Attempt implements Validation.Source {
       return false;
     }
     if (!hasServedSnapshot()) {
-      selectSnapshot(replySnapshot);
+      selectSnapshot(replySnapshot, time);
     } else if (replySnapshot != snapshot) {
       throw new IllegalStateException(
           "a read at snapshot=" + snapshot + " was served at " + replySnapshot);
     }
+    reads.addReply(time);
     return true;
   }
 
@@ -306,18 +264,13 @@ final class Attempt implements Validation.Source {
     return hasSnapshot() && reusedVersions.isEmpty();
   }
 
-  private void selectSnapshot(long servedSnapshot) {
+  private void selectSnapshot(long servedSnapshot, ReadTime time) {
     if (!reusedVersions.isEmpty()) {
       reusedVersions = List.of();
       firstReadNanos = transaction.getSession().dispatcher.getRecentNanos();
     }
     snapshot = servedSnapshot;
-    // After a pause of the client, the recent time can precede the snapshot.
-    RequestDispatcher dispatcher = transaction.getSession().dispatcher;
-    snapshotNanos =
-        transaction.getSnapshotPolicy().hasReservation()
-            ? dispatcher.readClock()
-            : dispatcher.getRecentNanos();
+    snapshotTime = time;
     logId = transaction.getSession().environment.getLogId();
     transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot);
   }

@@ -1,12 +1,10 @@
 package io.sealstore.client.internal.transaction;
 
-import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.internal.request.Request;
 import io.sealstore.protocol.message.ClientMessage;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A read at an attempt's snapshot. The caller's thread constructs it, which captures the attempt's
@@ -18,9 +16,6 @@ abstract class AttemptRead<T> extends Request implements Runnable {
 
   /** Whether the read enters the read set. */
   final boolean isTracked;
-
-  /** Null unless this read has an overdue record, and no attempt can follow. */
-  private @Nullable ExpiryValidation expiryValidation;
 
   AttemptRead(Attempt attempt, boolean isTracked) {
     super(
@@ -53,32 +48,6 @@ abstract class AttemptRead<T> extends Request implements Runnable {
   }
 
   abstract void processReply(ClientMessage reply);
-
-  /** Notes a record of the result, from a reply that has {@code overdueMillis}. */
-  final void checkExpiry(Key key, long version, long expiryMillis, long overdueMillis) {
-    if (attempt.checkExpiry(key, version, expiryMillis, overdueMillis)
-        && !attempt.transaction.canRetry()) {
-      if (expiryValidation == null) {
-        expiryValidation = new ExpiryValidation();
-      }
-      expiryValidation.addKey(key);
-    }
-  }
-
-  final void completeRead(T value) {
-    if (expiryValidation == null) {
-      result.complete(value);
-    } else {
-      expiryValidation.validateKeys(
-          attempt,
-          () -> {
-            if (!attempt.rejectRead(this)) {
-              result.complete(value);
-            }
-          },
-          failure -> attempt.failRead(this, failure));
-    }
-  }
 
   @Override
   protected final long getLogId() {

@@ -9,7 +9,6 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.internal.request.Request;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
@@ -63,7 +62,7 @@ final class Commit extends Request {
   private final WriteBuffer writes;
   private final Contention contention;
   private ReadSet reads = ReadSet.EMPTY;
-  private BucketSet readBuckets = BucketSet.ALL;
+  private boolean hasReadUnpurgedRecord;
   private long snapshot = NO_POSITION;
 
   /** The log of the snapshot or, without one, of the record. */
@@ -144,9 +143,9 @@ final class Commit extends Request {
       long snapshot,
       long ageNanos,
       ReadSet reads,
-      BucketSet readBuckets,
+      boolean hasReadUnpurgedRecord,
       RetryRead retryRead) {
-    this.readBuckets = readBuckets;
+    this.hasReadUnpurgedRecord = hasReadUnpurgedRecord;
     this.retryRead = retryRead;
     this.logId = logId;
     this.snapshot = snapshot;
@@ -207,7 +206,7 @@ final class Commit extends Request {
         priority,
         hasUnansweredCopy(),
         record,
-        readBuckets,
+        hasReadUnpurgedRecord,
         conditions,
         contention,
         retryRead,

@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,14 +61,14 @@ final class KeyRead<T> extends AttemptRead<T> {
   @Override
   public void run() {
     if (missingCount == 0) {
-      completeRead(converter.convertValues(keys, values));
+      result.complete(converter.convertValues(keys, values));
       return;
     }
     List<VersionedValue> localValues = attempt.findLocalValues(this, collectMissingKeys());
     if (localValues == null) {
       attempt.startRead(this);
     } else {
-      acceptValues(localValues, /* overdueMillis= */ 0);
+      acceptValues(localValues, attempt.getSnapshotTime());
     }
   }
 
@@ -79,13 +80,13 @@ final class KeyRead<T> extends AttemptRead<T> {
   @Override
   void processReply(ClientMessage message) {
     var reply = (ReadReply) message;
-    if (attempt.acceptReply(this, reply.snapshot())) {
-      acceptValues(reply.values(), reply.overdueMillis());
+    if (attempt.acceptReply(this, reply.snapshot(), reply.time())) {
+      acceptValues(reply.values(), reply.time());
     }
   }
 
   /** {@code replyValues} belong to the keys of {@link #collectMissingKeys}. */
-  private void acceptValues(List<VersionedValue> replyValues, long overdueMillis) {
+  private void acceptValues(List<VersionedValue> replyValues, ReadTime time) {
     int index = firstMissingIndex;
     for (int replyIndex = 0; replyIndex < replyValues.size(); replyIndex++, index++) {
       while (values[index] != null) {
@@ -95,8 +96,9 @@ final class KeyRead<T> extends AttemptRead<T> {
         values[index] = replyValues.get(replyIndex);
         receivedBytes += values[index].value().length;
         missingCount--;
-        checkExpiry(
-            keys.get(index), values[index].version(), values[index].expiryMillis(), overdueMillis);
+        if (values[index].isPresent()) {
+          attempt.reads.addExpiry(values[index].expiryMillis(), time, isTracked);
+        }
         if (isTracked) {
           attempt.reads.addKey(keys.get(index));
         }

@@ -74,7 +74,7 @@ final class KeyReadGroup extends AttemptRead<Void> {
               reply.requestId(),
               reply.snapshot(),
               reply.values().subList(startIndex, endIndex),
-              reply.overdueMillis()));
+              reply.time()));
       startIndex = endIndex;
     }
   }

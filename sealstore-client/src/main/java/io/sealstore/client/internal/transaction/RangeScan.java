@@ -67,7 +67,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
   @Override
   void processReply(ClientMessage message) {
     var reply = (ScanReply) message;
-    if (!attempt.acceptReply(this, reply.snapshot())) {
+    if (!attempt.acceptReply(this, reply.snapshot(), reply.time())) {
       return;
     }
     List<Row> rows = reply.rows();
@@ -79,7 +79,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
         records.add(
             new VersionedRecord(
                 key, row.value(), row.version(), Mutation.toExpiryTime(row.expiryMillis())));
-        checkExpiry(key, row.version(), row.expiryMillis(), reply.overdueMillis());
+        attempt.reads.addExpiry(row.expiryMillis(), reply.time(), isTracked);
         receivedBytes += row.sortKey().length + row.value().length;
       }
     }
@@ -125,7 +125,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
     }
     Optional<ScanQuery> nextQuery =
         rest == null ? Optional.empty() : Optional.of(query.withRange(rest.from(), rest.to()));
-    completeRead(new ScanPage(records, nextQuery));
+    result.complete(new ScanPage(records, nextQuery));
   }
 
   private boolean isFull() {

@@ -2,13 +2,12 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
-import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.BucketSet;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,43 @@ final class ReadTracker {
 
   private List<Key> keys = new ArrayList<>();
   private @Nullable List<ScannedRange> ranges;
+
+  private long earliestExpiryMillis = Long.MAX_VALUE;
+
+  /** As {@link #earliestExpiryMillis}, without the records that the attempt's turn has pinned. */
+  private long validUntilMillis = Long.MAX_VALUE;
+
+  private boolean hasUnpurgedRecord;
+
+  long getEarliestExpiryMillis() {
+    return earliestExpiryMillis;
+  }
+
+  long getValidUntilMillis() {
+    return validUntilMillis;
+  }
+
+  boolean hasUnpurgedRecord() {
+    return hasUnpurgedRecord;
+  }
+
+  void addReply(ReadTime time) {
+    hasUnpurgedRecord |= time.hasUnpurgedRecord();
+  }
+
+  /**
+   * Notes a record that a reply with {@code time} has returned. Only full disks let an overdue one
+   * through, and nothing may commit on that, even if its read is not tracked.
+   */
+  void addExpiry(long expiryMillis, ReadTime time, boolean isTracked) {
+    if (expiryMillis != Mutation.NO_EXPIRY && (isTracked || time.isOverdue(expiryMillis))) {
+      earliestExpiryMillis = Math.min(earliestExpiryMillis, expiryMillis);
+      // The reply's bound covers every record that is not pinned.
+      if (expiryMillis >= time.validUntilMillis()) {
+        validUntilMillis = Math.min(validUntilMillis, expiryMillis);
+      }
+    }
+  }
 
   void addKey(Key key) {
     keys.add(key);
@@ -78,20 +114,6 @@ final class ReadTracker {
       rangeReads.add(new RangeRead(scanned.partition().getPartitionHash(), scanned.range()));
     }
     return new ReadSet(keyHashes, rangeReads);
-  }
-
-  /** Returns the {@link BucketSet} of all reads. */
-  BucketSet createBucketSet() {
-    var buckets = new BitSet();
-    for (Key key : keys) {
-      buckets.set(BucketRange.getBucket(key.getPartitionHash()));
-    }
-    if (ranges != null) {
-      for (ScannedRange scanned : ranges) {
-        buckets.set(BucketRange.getBucket(scanned.partition().getPartitionHash()));
-      }
-    }
-    return BucketSet.of(buckets);
   }
 
   /** Returns the key or the scanned partition with {@code causeHash}. */

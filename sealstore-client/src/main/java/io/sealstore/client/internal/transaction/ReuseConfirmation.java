@@ -44,6 +44,6 @@ final class ReuseConfirmation extends AttemptRead<Void> {
         return;
       }
     }
-    attempt.acceptReply(this, reply.snapshot());
+    attempt.acceptReply(this, reply.snapshot(), reply.time());
   }
 }

@@ -49,10 +49,8 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   public <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runReadOnly(
       TransactionOptions options, Function<AsyncReadTransaction, CompletionStage<T>> function) {
     rejectIdempotencyKey("runReadOnly", options);
-    var runner =
-        new TransactionRunner<T>(this, options, tx -> function.apply(tx.getSnapshotView()));
-    runner.getSnapshotPolicy().startReadOnlyCall();
-    return runner.startTransaction();
+    return new TransactionRunner<T>(this, options, tx -> function.apply(tx.getSnapshotView()))
+        .startTransaction();
   }
 
   @Override

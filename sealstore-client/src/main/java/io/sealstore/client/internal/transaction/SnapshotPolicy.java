@@ -1,13 +1,11 @@
 package io.sealstore.client.internal.transaction;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the snapshots of one transaction's attempts and knows if they need validation (rule 10).
@@ -24,10 +22,7 @@ final class SnapshotPolicy {
   /** Whether {@link #minimumPosition} includes a barrier taken during this transaction. */
   private boolean hasBarrier;
 
-  private @Nullable OverdueRecords overdueRecords;
-  private boolean hasReservation;
-  private boolean isReadOnlyCall;
-  private long callStartNanos;
+  private long reservationId = Contention.NO_RESERVATION;
 
   SnapshotPolicy(Session session, TransactionOptions options) {
     this.session = session;
@@ -52,21 +47,6 @@ final class SnapshotPolicy {
         callerPosition);
   }
 
-  /** Notes that a call starts now whose function cannot write. */
-  void startReadOnlyCall() {
-    isReadOnlyCall = true;
-    callStartNanos = session.environment.getNanoTime();
-  }
-
-  /** Any other call could commit on a record that has become overdue since its start (rule 13). */
-  SnapshotSelector addAgeOfReadOnlyCall(SnapshotSelector selector) {
-    if (!isReadOnlyCall) {
-      return selector;
-    }
-    long ageMillis = NANOSECONDS.toMillis(session.dispatcher.getRecentNanos() - callStartNanos);
-    return ageMillis > 0 ? selector.withCallAgeMillis(ageMillis) : selector;
-  }
-
   /** Records the snapshot that the last selector has led to. */
   void acceptSnapshot(long snapshot) {
     preferredPosition = 0;
@@ -79,17 +59,10 @@ final class SnapshotPolicy {
   void acceptBarrierSnapshot(long snapshot) {
     needsBarrier = false;
     hasBarrier = true;
-    if (overdueRecords == null && !allowsStaleReads) {
-      overdueRecords = new OverdueRecords(snapshot, session.dispatcher.getRecentNanos());
-    }
+
     logId = session.environment.getLogId();
     minimumPosition = Math.max(minimumPosition, snapshot);
     session.recordRecentPosition(snapshot);
-  }
-
-  /** Returns null before the first barrier, and for stale reads. */
-  @Nullable OverdueRecords getOverdueRecords() {
-    return overdueRecords;
   }
 
   /** Returns whether an attempt that writes nothing may return without a validation. */
@@ -102,17 +75,17 @@ final class SnapshotPolicy {
     needsBarrier |= !isFreshEnough();
   }
 
-  void startRetry(boolean isReserved) {
-    hasReservation = isReserved;
+  void startRetry(long newReservationId) {
+    reservationId = newReservationId;
     // Others wait for a holder, which is likely to write.
-    if (!isReserved) {
+    if (reservationId == Contention.NO_RESERVATION) {
       avoidValidation();
     }
   }
 
-  /** Returns whether the current attempt was granted a reservation, which may have ended. */
-  boolean hasReservation() {
-    return hasReservation;
+  /** Returns the reservation that the current attempt was granted, which may have ended. */
+  long getReservationId() {
+    return reservationId;
   }
 
   /** Makes the next snapshot current, even if a lagging reader serves it. */

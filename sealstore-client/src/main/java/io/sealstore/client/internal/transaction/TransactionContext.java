@@ -17,9 +17,6 @@ interface TransactionContext {
   /** Returns whether the current attempt may read from the session's {@link LastCommit}. */
   boolean mayReuseWrites();
 
-  /** Returns whether the options allow an attempt after the current one. */
-  boolean canRetry();
-
   /** Commits the attempt of a transaction that has no function. */
   CompletableFuture<Position> commitSingleAttempt();
 }

@@ -317,8 +317,7 @@ final class TransactionRunner<T extends @Nullable Object>
         functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty();
     if (readFailure != null) {
       handleFailure(readFailure);
-    } else if (attempt.needsRetryAfterExpiry(isCommit) && canRetry()) {
-      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, "a record has expired"));
+
     } else if (isCommit) {
       commitAttempt();
     } else {
@@ -387,7 +386,7 @@ final class TransactionRunner<T extends @Nullable Object>
         snapshot,
         attemptNanos,
         reads,
-        attempt.reads.createBucketSet(),
+        attempt.reads.hasUnpurgedRecord(),
         selectRetryRead());
   }
 
@@ -510,8 +509,7 @@ final class TransactionRunner<T extends @Nullable Object>
     retryTransaction(retry);
   }
 
-  @Override
-  public boolean canRetry() {
+  private boolean canRetry() {
     return retries.size() + 1 < options.maxAttemptCount();
   }
 
@@ -533,15 +531,14 @@ final class TransactionRunner<T extends @Nullable Object>
       return;
     }
     session.counters.retries.increment();
-    snapshotPolicy.startRetry(contender.getReservationId() != Contention.NO_RESERVATION);
+    snapshotPolicy.startRetry(contender.getReservationId());
     retries.add(retry);
     prepareLastAttempt();
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
     if (conflictReply != null) {
-      attempt.acceptPrefetchedValues(
-          conflictReply.snapshot(), failedAttempt.writes.getMutations(), conflictReply.values());
+      attempt.acceptPrefetchedValues(failedAttempt.writes.getMutations(), conflictReply);
     }
     conflictReply = null;
     startAttempt();

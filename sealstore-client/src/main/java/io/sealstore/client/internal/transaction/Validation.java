@@ -11,14 +11,6 @@ import io.sealstore.protocol.transaction.ReadSet;
 
 /** Checks after a barrier that the reads of an attempt are still current. */
 final class Validation extends Request {
-  /** The attempt whose reads are validated. */
-  interface Source {
-    TransactionContext getTransaction();
-
-    long getSnapshot();
-
-    long getLogId();
-  }
 
   /** Receives exactly one call. */
   interface Listener {
@@ -27,15 +19,15 @@ final class Validation extends Request {
     void handleFailure(RuntimeException failure);
   }
 
-  private final Source attempt;
+  private final Attempt attempt;
   private final ReadSet reads;
   private final Listener listener;
 
-  Validation(Source attempt, ReadSet reads, Listener listener) {
+  Validation(Attempt attempt, ReadSet reads, Listener listener) {
     super(
-        attempt.getTransaction().getSession(),
-        attempt.getTransaction().getOptions().priority(),
-        attempt.getTransaction().getDeadlineNanos());
+        attempt.transaction.getSession(),
+        attempt.transaction.getOptions().priority(),
+        attempt.transaction.getDeadlineNanos());
     this.attempt = attempt;
     this.reads = reads;
     this.listener = listener;

@@ -35,6 +35,7 @@ import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
@@ -251,7 +252,13 @@ class CommitTest {
     var outcome = new Outcome(Verdict.CANCELLED, SNAPSHOT, 0);
     cluster.sendReply(
         new CommitReply(
-            second.requestId(), outcome, false, SNAPSHOT, List.of(), List.of(mismatch)));
+            second.requestId(),
+            outcome,
+            false,
+            SNAPSHOT,
+            List.of(),
+            List.of(mismatch),
+            ReadTime.NONE));
 
     assertThat(second.conditions()).containsExactly(Condition.ofVersion(KEY, 7));
     assertThat(second.transaction().id()).isNotEqualTo(first.transaction().id());

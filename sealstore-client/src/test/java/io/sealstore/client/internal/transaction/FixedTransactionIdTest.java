@@ -24,6 +24,7 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
@@ -101,7 +102,8 @@ class FixedTransactionIdTest {
             /* isFromLog= */ false,
             SNAPSHOT,
             List.of(),
-            List.of(new Mismatch(0, VersionedValue.ABSENT, false))));
+            List.of(new Mismatch(0, VersionedValue.ABSENT, false)),
+            ReadTime.NONE));
     assertThat(result).isNotDone();
 
     assertThat(
