@@ -19,6 +19,12 @@ final class SnapshotPolicy {
   private long preferredPosition;
   private boolean needsBarrier;
 
+  /** The snapshot that the caller has chosen, if any. */
+  private long fixedSnapshot = RecentPosition.NO_POSITION;
+
+  /** A time that had passed at the call's first barrier, or 0. */
+  private long passedMillis;
+
   /** Whether {@link #minimumPosition} includes a barrier taken during this transaction. */
   private boolean hasBarrier;
 
@@ -32,8 +38,25 @@ final class SnapshotPolicy {
     this.minimumPosition = callerPosition;
   }
 
+  /**
+   * Makes every attempt read at {@code snapshot}, which the log has reached, as a continuation of a
+   * call with {@code passedMillis}.
+   */
+  void fixSnapshot(long snapshot, long passedMillis) {
+    this.fixedSnapshot = snapshot;
+    this.passedMillis = passedMillis;
+    needsBarrier = false;
+  }
+
+  long getPassedMillis() {
+    return passedMillis;
+  }
+
   /** Returns the selector of an attempt's first read. */
   SnapshotSelector createSelector() {
+    if (fixedSnapshot != RecentPosition.NO_POSITION) {
+      return new SnapshotSelector(Mode.EXACT, fixedSnapshot, 0, callerPosition);
+    }
     if (LogIds.areConflicting(logId, session.environment.getLogId())) {
       logId = LogIds.NONE;
       minimumPosition = callerPosition;
@@ -67,7 +90,7 @@ final class SnapshotPolicy {
 
   /** Returns whether an attempt that writes nothing may return without a validation. */
   boolean isFreshEnough() {
-    return hasBarrier || allowsStaleReads;
+    return hasBarrier || allowsStaleReads || fixedSnapshot != RecentPosition.NO_POSITION;
   }
 
   /** Makes the next snapshot one that needs no validation. */
