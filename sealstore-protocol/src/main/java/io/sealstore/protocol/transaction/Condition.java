@@ -25,13 +25,20 @@ public record Condition(
     PREFIX,
     /** {@code range} has no record. */
     EMPTY_RANGE,
-    /** No record in {@code range} was put or deleted above the position {@code version}. */
+    /**
+     * No record in {@code range} was put, was deleted or expired above the position {@code
+     * version}.
+     */
     UNCHANGED_RANGE,
     /**
      * The record is absent, and was not written above the position {@code version}. In a system
      * table, the delete of an absent record is a write too.
      */
-    ABSENT_SINCE
+    ABSENT_SINCE,
+    /**
+     * The record was not put or deleted, and did not expire, above the position {@code version}.
+     */
+    UNCHANGED_KEY
   }
 
   private static final byte[] NO_VALUE = {};
@@ -62,6 +69,10 @@ public record Condition(
 
   public static Condition ofUnchangedRange(Key partition, SortKeyRange range, long position) {
     return new Condition(Kind.UNCHANGED_RANGE, partition, position, NO_VALUE, range);
+  }
+
+  public static Condition ofUnchangedKey(Key key, long position) {
+    return new Condition(Kind.UNCHANGED_KEY, key, position, NO_VALUE, SortKeyRange.ALL);
   }
 
   public static Condition ofAbsenceSince(Key key, long position) {
@@ -111,7 +122,7 @@ public record Condition(
 
   /** Returns a position that the snapshot of a comparison must include. */
   public long getMinimumPosition() {
-    return kind == Kind.UNCHANGED_RANGE ? version : 0;
+    return kind == Kind.UNCHANGED_RANGE || kind == Kind.UNCHANGED_KEY ? version : 0;
   }
 
   /** Returns the size of the key, the value and the range. */

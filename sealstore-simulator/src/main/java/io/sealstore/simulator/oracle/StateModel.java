@@ -63,6 +63,7 @@ public final class StateModel {
     return switch (condition.kind()) {
       case VERSION -> stored.version() == condition.version();
       case ABSENT_SINCE -> !stored.isPresent() && !isWrittenBetween(condition, position);
+      case UNCHANGED_KEY -> !isWrittenBetween(condition, position);
       case VALUE -> stored.isPresent() && Arrays.equals(stored.value(), expected);
       case PREFIX ->
           stored.isPresent()

@@ -87,7 +87,9 @@ public final class ConditionCheck {
 
   private void compareRecord(RecordStore store, Condition condition) {
     long version = store.findVersion(condition.key(), snapshot);
-    if (condition.kind() == Condition.Kind.ABSENT_SINCE && version == NULL) {
+    if ((condition.kind() == Condition.Kind.ABSENT_SINCE
+            || condition.kind() == Condition.Kind.UNCHANGED_KEY)
+        && version == NULL) {
       compareTombstone(store, condition);
       return;
     }
@@ -122,6 +124,9 @@ public final class ConditionCheck {
     }
     if (version == NULL || condition.kind() == Condition.Kind.ABSENT_SINCE) {
       return false;
+    }
+    if (condition.kind() == Condition.Kind.UNCHANGED_KEY) {
+      return Records.getVersion(version) <= condition.version();
     }
     byte[] expected = condition.value();
     byte[] value = RecordChecksums.copyValue(version);
