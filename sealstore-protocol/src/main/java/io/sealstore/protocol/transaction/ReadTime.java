@@ -10,13 +10,18 @@ import io.sealstore.protocol.runtime.Timing;
  * @param passedMillis the time as of which the gateway has looked for overdue records. A reader
  *     sends 0.
  * @param logTimeMillis the log time of the snapshot
- * @param validUntilMillis the earliest expiry time of a record that was returned or compared,
- *     unless the selector's reservation has pinned it, or {@link Long#MAX_VALUE}
+ * @param earliestExpiryMillis of the records that were returned or compared, or {@link
+ *     Validity#NEVER}
+ * @param validUntilMillis the same, without the records that the selector's reservation has pinned
  * @param hasUnpurgedRecord whether a record is absent because it has expired, but is still stored
  */
 public record ReadTime(
-    long passedMillis, long logTimeMillis, long validUntilMillis, boolean hasUnpurgedRecord) {
-  public static final ReadTime NONE = new ReadTime(0, 0, Long.MAX_VALUE, false);
+    long passedMillis,
+    long logTimeMillis,
+    long earliestExpiryMillis,
+    long validUntilMillis,
+    boolean hasUnpurgedRecord) {
+  public static final ReadTime NONE = new ReadTime(0, 0, Validity.NEVER, Validity.NEVER, false);
 
   /** Returns the latest expiry time that is overdue once {@code passedMillis} has passed. */
   public static long computeOverdueMillis(long passedMillis) {
@@ -30,7 +35,8 @@ public record ReadTime(
   }
 
   public ReadTime withPassedMillis(long newPassedMillis) {
-    return new ReadTime(newPassedMillis, logTimeMillis, validUntilMillis, hasUnpurgedRecord);
+    return new ReadTime(
+        newPassedMillis, logTimeMillis, earliestExpiryMillis, validUntilMillis, hasUnpurgedRecord);
   }
 
   /** Combines the parts of a read that two shards have served at one snapshot. */
@@ -38,7 +44,18 @@ public record ReadTime(
     return new ReadTime(
         passedMillis,
         Math.max(logTimeMillis, other.logTimeMillis),
+        Math.min(earliestExpiryMillis, other.earliestExpiryMillis),
         Math.min(validUntilMillis, other.validUntilMillis),
         hasUnpurgedRecord || other.hasUnpurgedRecord);
+  }
+
+  /**
+   * Returns {@code reads} as valid only while these records are present. They depend on the pin of
+   * {@code reservationId} only if that can outlast one of the records.
+   */
+  public ReadSet bindReads(ReadSet reads, long reservationId) {
+    return earliestExpiryMillis < Math.min(validUntilMillis, logTimeMillis + Pin.DURATION_MILLIS)
+        ? reads.limitValidUntil(validUntilMillis).withPinId(reservationId)
+        : reads.limitValidUntil(earliestExpiryMillis);
   }
 }

@@ -10,24 +10,20 @@ import io.sealstore.protocol.codec.Varint;
  *     filter, so it may never be released.
  * @param callerPosition the application's own minimum position, or 0. A reader refuses it if a
  *     restore has omitted its commit.
- * @param callAgeMillis the age of a call that cannot commit, or 0. If deletes lag, its read may
- *     return the records that have become overdue since its start.
- * @param referenceAgeMillis how long before the sending of this request a record must have been
- *     overdue for the gateway to mark the reply
- * @param reservedSnapshotAgeMillis the age of the snapshot of an attempt with a reservation, or 0.
- *     Its read waits only for the records that were overdue then, because the deletes of the others
- *     can wait for that attempt.
+ * @param passedMillis the {@link ReadTime#passedMillis} of an earlier read of the call, or 0 for
+ *     the gateway's own. With a later time for each read, a call could meet new overdue records
+ *     forever.
+ * @param reservationId the reservation that the attempt holds, whose pin may cover records
  */
 public record SnapshotSelector(
     Mode mode,
     long position,
     long preferredPosition,
     long callerPosition,
-    @Varint long callAgeMillis,
-    @Varint long referenceAgeMillis,
-    @Varint long reservedSnapshotAgeMillis) {
+    @Varint long passedMillis,
+    @Varint long reservationId) {
   public SnapshotSelector(Mode mode, long position, long preferredPosition, long callerPosition) {
-    this(mode, position, preferredPosition, callerPosition, 0, 0, 0);
+    this(mode, position, preferredPosition, callerPosition, 0, Contention.NO_RESERVATION);
   }
 
   public SnapshotSelector(Mode mode, long position, long preferredPosition) {
@@ -50,46 +46,12 @@ public record SnapshotSelector(
 
   public SnapshotSelector toExact(long snapshot) {
     return new SnapshotSelector(
-        Mode.EXACT,
-        snapshot,
-        0,
-        callerPosition,
-        callAgeMillis,
-        referenceAgeMillis,
-        reservedSnapshotAgeMillis);
+        Mode.EXACT, snapshot, 0, callerPosition, passedMillis, reservationId);
   }
 
-  public SnapshotSelector withCallAgeMillis(long ageMillis) {
+  public SnapshotSelector withAttempt(long newPassedMillis, long newReservationId) {
     return new SnapshotSelector(
-        mode,
-        position,
-        preferredPosition,
-        callerPosition,
-        ageMillis,
-        referenceAgeMillis,
-        reservedSnapshotAgeMillis);
-  }
-
-  public SnapshotSelector withReferenceAgeMillis(long ageMillis) {
-    return new SnapshotSelector(
-        mode,
-        position,
-        preferredPosition,
-        callerPosition,
-        callAgeMillis,
-        ageMillis,
-        reservedSnapshotAgeMillis);
-  }
-
-  public SnapshotSelector withReservedSnapshotAgeMillis(long ageMillis) {
-    return new SnapshotSelector(
-        mode,
-        position,
-        preferredPosition,
-        callerPosition,
-        callAgeMillis,
-        referenceAgeMillis,
-        ageMillis);
+        mode, position, preferredPosition, callerPosition, newPassedMillis, newReservationId);
   }
 
   /** Returns a selector that needs no barrier, and also includes {@code barrierSnapshot}. */
@@ -99,8 +61,15 @@ public record SnapshotSelector(
         Math.max(position, barrierSnapshot),
         preferredPosition,
         callerPosition,
-        callAgeMillis,
-        referenceAgeMillis,
-        reservedSnapshotAgeMillis);
+        passedMillis,
+        reservationId);
+  }
+
+  public long callAgeMillis() {
+    return 0;
+  }
+
+  public long reservedSnapshotAgeMillis() {
+    return 0;
   }
 }

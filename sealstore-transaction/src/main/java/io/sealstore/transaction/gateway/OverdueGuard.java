@@ -143,7 +143,7 @@ final class OverdueGuard {
       return getOverdueMillis();
     }
     long elapsedMillis = NANOSECONDS.toMillis(environment.getNanoTime() - arrivalNanos);
-    return getOverdueMillis() - elapsedMillis - Math.max(0, selector.referenceAgeMillis());
+    return getOverdueMillis() - elapsedMillis;
   }
 
   boolean hasOverdueRecord(ReadReply reply) {
