@@ -21,21 +21,28 @@ import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds an offset that covers every commit acknowledged before a call (rule 7). A round serves the
  * callers that arrived before it started, and never one that arrived later. Rounds overlap, so the
- * first to finish also serves the callers of all earlier ones.
+ * first to finish also serves the callers of all earlier ones. A round also bounds the time by the
+ * clocks of the replicas that confirm it (rule 13).
  */
 public final class ReadBarrier {
   private static final int MAX_ROUND_COUNT = 4;
 
   /** After this time without a result, every replica is asked instead of only f+1. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** How long a confirmed round waits for more clocks if those that it has disagree. */
+  private static final long CLOCK_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
   private static final int TIMER_COUNT_PER_TIMEOUT = 6;
   private static final long TIMER_INTERVAL_NANOS =
@@ -66,11 +73,19 @@ public final class ReadBarrier {
     final long startNanos;
     final int stripeIndex;
     final List<Waiter> waiters;
+    final ClockReadings clocks;
     long resendNanos;
     long watermark;
-    int confirmationMask;
+    boolean hasClockTimer;
+    boolean hasClockTimedOut;
 
-    Round(long requestId, long startNanos, int stripeIndex, List<Waiter> waiters) {
+    Round(
+        long requestId,
+        long startNanos,
+        int stripeIndex,
+        List<Waiter> waiters,
+        ClockReadings clocks) {
+      this.clocks = clocks;
       this.stripeIndex = stripeIndex;
       this.requestId = requestId;
       this.startNanos = startNanos;
@@ -83,6 +98,7 @@ public final class ReadBarrier {
   private final Environment environment;
   private final int gatewayIndex;
   private final StripeProbe probe;
+  private final ReferenceClocks referenceClocks;
   private final BatchSlots slots;
   private final Pacer pacer;
   private final OnDemandTimer resendTimer;
@@ -98,8 +114,13 @@ public final class ReadBarrier {
   /** The expiries of {@link #timeoutTimer}, which a pause of this process does not multiply. */
   private long timerCount;
 
-  /** The replicas that confirmed the last round first. */
+  /** The replicas that confirmed the last round first, with clocks that agreed. */
   private int preferredReplicaMask = ALL_REPLICAS;
+
+  /** The replicas whose clocks a round has awaited in vain, and that have not answered since. */
+  private final Set<Member> silentReplicas = new HashSet<>();
+
+  private BarrierTime time = BarrierTime.NONE;
 
   /** Starts rounds at least {@code roundIntervalNanos} apart. */
   public ReadBarrier(NodeContext context, long roundIntervalNanos, BatchSlots slots) {
@@ -107,6 +128,7 @@ public final class ReadBarrier {
     this.environment = context.environment();
     this.gatewayIndex = context.findGatewayIndex();
     this.probe = new StripeProbe(context);
+    this.referenceClocks = new ReferenceClocks(context, this::finishRounds);
     this.slots = slots;
     this.pacer = new Pacer(environment, roundIntervalNanos, slots);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
@@ -132,7 +154,7 @@ public final class ReadBarrier {
 
   /** Returns the time of the latest finished round, which in a callback is the caller's round. */
   public BarrierTime getTime() {
-    return BarrierTime.NONE;
+    return time;
   }
 
   /** Returns how long the oldest round has been running, or 0. */
@@ -164,12 +186,16 @@ public final class ReadBarrier {
         && !nextWaiters.isEmpty()
         && context.layouts().getLayout().isBootstrapped()
         && pacer.tryStartBatch(nextWaiters.size())) {
+      Layout layout = context.layouts().getLayout();
+      int stripeIndex = selectStripeIndex();
+      int replicaCount = layout.stripes().get(stripeIndex).members().size();
       var round =
           new Round(
               environment.createRequestId(),
               environment.getNanoTime(),
-              selectStripeIndex(),
-              nextWaiters);
+              stripeIndex,
+              nextWaiters,
+              new ClockReadings(layout.tolerance(), replicaCount));
       nextWaiters = new ArrayList<>();
       rounds.addLast(round);
       roundCount.increment();
@@ -195,6 +221,11 @@ public final class ReadBarrier {
     environment
         .getPeer(layout.sequencer().nodeId())
         .send(new WatermarkRequest(layout.epoch(), round.requestId));
+    sendConfirmRequests(round, replicaMask);
+  }
+
+  private void sendConfirmRequests(Round round, int replicaMask) {
+    Layout layout = context.layouts().getLayout();
     List<Member> replicas = getStripe(round).members();
     for (int index = 0; index < replicas.size(); index++) {
       if ((replicaMask & 1 << index) != 0) {
@@ -248,6 +279,7 @@ public final class ReadBarrier {
       nextWaiters.addAll(0, rounds.removeLast().waiters);
     }
     preferredReplicaMask = ALL_REPLICAS;
+    silentReplicas.clear();
   }
 
   private @Nullable Round findRound(long requestId) {
@@ -269,24 +301,88 @@ public final class ReadBarrier {
   }
 
   private void handleConfirm(Peer unusedSender, Confirm reply) {
+    if (!silentReplicas.isEmpty()) {
+      silentReplicas.remove(reply.replica());
+    }
     Round round = findRound(reply.requestId());
-    if (round != null && !isConfirmed(round)) {
+    if (round != null && !round.clocks.hasAgreement()) {
       int replicaIndex = getStripe(round).getIndex(reply.replica());
       if (replicaIndex >= 0) {
-        round.confirmationMask |= 1 << replicaIndex;
+        round.clocks.addReading(replicaIndex, reply.wallClockMillis());
+        if (hasSingleReplica()) {
+          referenceClocks.checkReading(reply.replica().nodeId(), reply.wallClockMillis());
+        }
+        if (isConfirmed(round) && isAwaitingClocks(round)) {
+          requestMoreClocks(round);
+        }
         finishIfConfirmed(round);
       }
     }
   }
 
   private boolean isConfirmed(Round round) {
-    int quorumSize = context.layouts().getLayout().getQuorumSize();
-    return Integer.bitCount(round.confirmationMask) >= quorumSize;
+    return round.clocks.hasQuorum();
+  }
+
+  private boolean hasSingleReplica() {
+    return context.layouts().getLayout().tolerance() == 0;
+  }
+
+  private boolean isAwaitingClocks(Round round) {
+    return !round.hasClockTimedOut
+        && (referenceClocks.isAwaitingReplies()
+            || !(round.clocks.hasAgreement()
+                || silentReplicas.containsAll(listMissingReplicas(round))));
+  }
+
+  private List<Member> listMissingReplicas(Round round) {
+    List<Member> replicas = getStripe(round).members();
+    return IntStream.range(0, replicas.size())
+        .filter(index -> (round.clocks.getReplicaMask() & 1 << index) == 0)
+        .mapToObj(replicas::get)
+        .toList();
+  }
+
+  private void requestMoreClocks(Round round) {
+    if (!round.hasClockTimer) {
+      round.hasClockTimer = true;
+      sendConfirmRequests(round, ~round.clocks.getReplicaMask());
+      environment.schedule(CLOCK_TIMEOUT_NANOS, () -> stopAwaitingClocks(round));
+    }
+  }
+
+  private void stopAwaitingClocks(Round round) {
+    if (rounds.contains(round) && isAwaitingClocks(round)) {
+      round.hasClockTimedOut = true;
+      silentReplicas.addAll(listMissingReplicas(round));
+      referenceClocks.stopWaiting();
+      finishRounds();
+    }
+  }
+
+  private void finishRounds() {
+    List.copyOf(rounds).forEach(this::finishIfConfirmed);
+  }
+
+  private BarrierTime computeTime(Round round) {
+    long passedMillis = round.clocks.getPassedMillis();
+    long medianMillis =
+        hasSingleReplica() ? referenceClocks.computeMedianMillis(passedMillis) : passedMillis;
+    // A reading is rounded down, so the time may be up to 1 ms later.
+    return new BarrierTime(
+        round.watermark - 1,
+        Math.min(passedMillis, medianMillis),
+        Math.max(round.clocks.getUpperMillis(), medianMillis) + 1);
   }
 
   private void finishIfConfirmed(Round round) {
-    if (round.watermark >= Layout.FIRST_OFFSET && isConfirmed(round)) {
-      preferredReplicaMask = round.confirmationMask;
+    if (round.watermark >= Layout.FIRST_OFFSET
+        && isConfirmed(round)
+        && !isAwaitingClocks(round)
+        && rounds.contains(round)) {
+      time = computeTime(round);
+      preferredReplicaMask =
+          round.clocks.hasAgreement() ? round.clocks.findClosestQuorumMask() : ALL_REPLICAS;
       // A new caller's round can reach the other stripe before the timer restarts the stalled one.
       int oldestStripeIndex = rounds.getFirst().stripeIndex;
       if (oldestStripeIndex != round.stripeIndex && !probe.reachesStripe(oldestStripeIndex)) {

@@ -159,7 +159,9 @@ final class WriteHandler {
     if (request.epoch() > layout.epoch()) {
       layouts.deferUntilNextLayout(0, () -> handleConfirmRequest(sender, request));
     } else if (isServing(request.epoch())) {
-      sender.send(new Confirm(request.requestId(), environment.getSelf()));
+      sender.send(
+          new Confirm(
+              request.requestId(), environment.getSelf(), environment.getWallClockMillis()));
     } else {
       fencedCount.increment();
     }

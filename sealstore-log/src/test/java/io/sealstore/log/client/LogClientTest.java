@@ -131,8 +131,8 @@ class LogClientTest {
     long requestId = replica.takeMessages(ConfirmRequest.class).getLast().requestId();
 
     withdrawsAppends = isWithdrawn;
-    replica.sendMessage(client, new Confirm(requestId, createMember("s1")));
-    replica.sendMessage(client, new Confirm(requestId, createMember("s2")));
+    replica.sendMessage(client, new Confirm(requestId, createMember("s1"), 0));
+    replica.sendMessage(client, new Confirm(requestId, createMember("s2"), 0));
 
     assertThat(sequencer.takeMessages(BindRequest.class)).hasSize(isWithdrawn ? 0 : 1);
     network.advanceTime(2000);
@@ -150,7 +150,7 @@ class LogClientTest {
             (sender, request) ->
                 List.of("s1", "s2")
                     .forEach(
-                        id -> sender.send(new Confirm(request.requestId(), createMember(id)))));
+                        id -> sender.send(new Confirm(request.requestId(), createMember(id), 0))));
     var appender = new LogAppender(client.context);
     Append append = createAppend("lost", 8_000_000);
 
@@ -171,11 +171,11 @@ class LogClientTest {
 
     sequencer.sendMessage(client, new Watermark(requestId, 8));
     for (Member member : List.of(createMember("s1"), createMember("s1"), new Member("s2", 2))) {
-      replica.sendMessage(client, new Confirm(requestId, member));
+      replica.sendMessage(client, new Confirm(requestId, member, 0));
     }
     assertThat(events).isEmpty();
 
-    replica.sendMessage(client, new Confirm(requestId, createMember("s3")));
+    replica.sendMessage(client, new Confirm(requestId, createMember("s3"), 0));
     assertThat(events).containsExactly("first 7");
   }
 

@@ -66,7 +66,8 @@ class WriteTest {
   void refusesEpochThatNamesEarlierIncarnation() {
     node.deliver(new ConfirmRequest(1, 7));
     assertThat(node.peer.takeMessages(Confirm.class))
-        .containsExactly(new Confirm(7, node.getSelf()));
+        .extracting(Confirm::requestId, Confirm::replica)
+        .containsExactly(tuple(7L, node.getSelf()));
 
     Node restarted = node.restart();
     restarted.deliver(fixture.createLayout(1, List.of(), node));

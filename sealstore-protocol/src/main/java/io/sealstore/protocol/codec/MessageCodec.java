@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a message as its {@link WireId} followed by its {@linkplain RecordCodec fields}. */
 public final class MessageCodec {
   /** The version of the wire format, which the two ends of a connection compare first. */
-  public static final int WIRE_VERSION = 3;
+  public static final int WIRE_VERSION = 4;
 
   private static final List<Class<?>> TYPES = findRecordTypes(Message.class).toList();
   private static final @Nullable Class<?>[] TYPES_BY_ID = new Class<?>[256];

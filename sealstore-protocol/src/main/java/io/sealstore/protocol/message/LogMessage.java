@@ -80,9 +80,9 @@ public sealed interface LogMessage extends Message {
   @WireId(80)
   record ConfirmRequest(long epoch, long requestId) implements LogMessage {}
 
-  /** The requested epoch was not sealed on {@code replica}. */
+  /** The requested epoch was not sealed on {@code replica}, whose clock bounds time (rule 13). */
   @WireId(81)
-  record Confirm(long requestId, Member replica) implements LogMessage {}
+  record Confirm(long requestId, Member replica, long wallClockMillis) implements LogMessage {}
 
   /**
    * Starts, renews or stops {@link PushEntry} on this connection for every later {@link Write}.

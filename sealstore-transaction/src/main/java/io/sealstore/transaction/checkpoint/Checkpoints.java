@@ -118,7 +118,7 @@ public final class Checkpoints {
   public void handleEntry(long epoch, long offset, byte[] entry) {
     switch (EntryKind.of(entry)) {
       case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
-      case PAYLOAD_PART, SPLIT_BATCH -> {}
+      case PAYLOAD_PART, SPLIT_BATCH, TIME_RESET, TIME_IMPORT -> {}
       case PART_DISCARD -> {
         scheduler.handlePartDiscard();
         runChecks(); // The next entry may be a part again.

@@ -25,7 +25,7 @@ public final class EntryValidator {
   public boolean isDecodable(byte[] entry) {
     try {
       switch (EntryKind.of(entry)) {
-        case BATCH, SPLIT_BATCH, PART_DISCARD -> batch.decodeEntry(entry);
+        case BATCH, SPLIT_BATCH, PART_DISCARD, TIME_RESET, TIME_IMPORT -> batch.decodeEntry(entry);
         case PAYLOAD_PART -> batch.checkPart(entry);
         case CHECKPOINT_CHUNK -> checkChunk(entry);
         case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> {

@@ -2,10 +2,13 @@ package io.sealstore.transaction.format;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealstore.log.client.BarrierTime;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +17,25 @@ import org.jspecify.annotations.Nullable;
  * one shard.
  *
  * <pre>
- * header   = u8 version, u8 kind, i32 payloadBytes, i64 timeMillis, u16 originCount, origin*,
- *            conflict section, [i64 uploadId, i32 index], [i64 expiryBaseMillis]
+ * header   = u8 version, u8 kind, i32 payloadBytes, i64 timeMillis, i64 passedMillis,
+ *            i64 barrierOffset, u16 originCount, origin*, conflict section, trailer
+ * trailer  = [i64 uploadId, i32 index], [i64 expiryBaseMillis]
+ *          | i64 expireWithinMillis | TimeHistory
  * origin   = i64 gatewayIncarnation, i64 batchId, u16 recordCount
  * </pre>
  *
- * <p>The fragments are the {@link Payload}. Version 1 has no {@code timeMillis}.
+ * <p>The fragments are the {@link Payload}. Version 1 has no {@code timeMillis}, and versions 1 to
+ * 3 have no {@code passedMillis} and {@code barrierOffset}.
  *
  * <p>The entries of a split commit (rule 14) end their header with a {@link PartReference}. A part
  * has no record and the fragments of a {@link SplitPayload}, and a split batch has one record and
  * no fragment. A discard has neither. From version 3 on, a split batch also has {@code
- * expiryBaseMillis}.
+ * expiryBaseMillis}. The other two trailers are those of a reset and an import of log time, which
+ * have no record.
  */
 public final class BatchEntry {
-  private static final int FIXED_HEADER_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int STAMP_OFFSET = Integer.BYTES + Long.BYTES;
+  private static final int FIXED_HEADER_BYTES = STAMP_OFFSET + 2 * Long.BYTES;
 
   private final ConflictSection section = new ConflictSection();
   private final BucketRange buckets;
@@ -40,6 +48,9 @@ public final class BatchEntry {
   private int formatVersion;
   private long timeMillis;
   private long expiryBaseMillis;
+  private BarrierTime barrierTime = BarrierTime.NONE;
+  private long expireWithinMillis;
+  private @Nullable TimeHistory timeHistory;
 
   public BatchEntry(BucketRange buckets) {
     this.buckets = buckets;
@@ -57,8 +68,7 @@ public final class BatchEntry {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, records.size()));
     ByteBuffer section = ConflictSectionWriter.encodeSection(records, stamp.isMemoryFull());
     int payloadBytes = Payload.computeSizeBytes(records);
-    ByteBuffer output =
-        writeHeader(EntryKind.BATCH, stamp.timeMillis(), origins, section, payloadBytes);
+    ByteBuffer output = writeHeader(EntryKind.BATCH, stamp, origins, section, payloadBytes);
     Payload.writeFragments(output, records, stamp.expiryBaseMillis());
     return output.array();
   }
@@ -68,7 +78,12 @@ public final class BatchEntry {
       long gatewayIncarnation, long batchId, PartReference reference, ByteBuffer fragments) {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, 0));
     ByteBuffer output =
-        writeHeader(EntryKind.PAYLOAD_PART, 0, origins, encodeNoRecords(), fragments.remaining());
+        writeHeader(
+            EntryKind.PAYLOAD_PART,
+            BatchStamp.NONE,
+            origins,
+            encodeNoRecords(),
+            fragments.remaining());
     return reference.writeReference(output).put(fragments).array();
   }
 
@@ -81,12 +96,29 @@ public final class BatchEntry {
       PartReference reference) {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, 1));
     ByteBuffer section = ConflictSectionWriter.encodeSection(List.of(record), stamp.isMemoryFull());
-    ByteBuffer output = writeHeader(EntryKind.SPLIT_BATCH, stamp.timeMillis(), origins, section, 0);
+    ByteBuffer output = writeHeader(EntryKind.SPLIT_BATCH, stamp, origins, section, 0);
     return reference.writeReference(output).putLong(stamp.expiryBaseMillis()).array();
   }
 
   public static byte[] encodePartDiscard() {
-    return writeHeader(EntryKind.PART_DISCARD, 0, List.of(), encodeNoRecords(), 0).array();
+    return writeHeader(EntryKind.PART_DISCARD, BatchStamp.NONE, List.of(), encodeNoRecords(), 0)
+        .array();
+  }
+
+  /** Records that expire within {@code expireWithinMillis} of the old log time expire at once. */
+  public static byte[] encodeTimeReset(BarrierTime time, long expireWithinMillis) {
+    var stamp = new BatchStamp(time.passedMillis(), 0, /* isMemoryFull= */ false, time);
+    return writeHeader(EntryKind.TIME_RESET, stamp, List.of(), encodeNoRecords(), 0)
+        .putLong(expireWithinMillis)
+        .array();
+  }
+
+  public static byte[] encodeTimeImport(TimeHistory history) {
+    byte[] trailer = RecordCodec.encode(history);
+    ByteBuffer section = encodeNoRecords();
+    ByteBuffer body = ByteBuffer.allocate(section.remaining() + trailer.length);
+    body.put(section).put(trailer).flip();
+    return writeHeader(EntryKind.TIME_IMPORT, BatchStamp.NONE, List.of(), body, 0).array();
   }
 
   private static ByteBuffer encodeNoRecords() {
@@ -99,15 +131,15 @@ public final class BatchEntry {
   }
 
   /**
-   * Returns the {@linkplain BatchStamp#timeMillis log time} of the batch {@code entry}, or 0 if it
-   * has none. The times of adjacent batches of different gateways need not ascend.
+   * Returns the {@linkplain BatchStamp#timeMillis commit time} of the batch {@code entry}, or 0 if
+   * it has none. The times of adjacent batches of different gateways need not ascend.
    */
   public static long readTimeMillis(byte[] entry) {
     ByteBuffer header = getHeaderBody(entry);
     if (EntryKind.getVersion(entry) == 1) {
       return 0;
     }
-    if (header.remaining() < FIXED_HEADER_BYTES) {
+    if (header.remaining() < getFixedHeaderBytes(EntryKind.getVersion(entry))) {
       throw new MalformedDataException("headerBodyBytes=" + header.remaining() + " is too low");
     }
     return header.getLong(header.position() + Integer.BYTES);
@@ -116,7 +148,7 @@ public final class BatchEntry {
   /** Allocates an entry, and returns a buffer that is positioned after its conflict section. */
   static ByteBuffer writeHeader(
       EntryKind kind,
-      long timeMillis,
+      BatchStamp stamp,
       List<BatchOrigin> origins,
       ByteBuffer section,
       int payloadBytes) {
@@ -126,14 +158,24 @@ public final class BatchEntry {
             + section.remaining()
             + getTrailerBytes(kind, EntryKind.FORMAT_VERSION);
     ByteBuffer output = kind.allocateEntry(headerBytes, payloadBytes);
-    BatchOrigin.writeOrigins(output.putInt(payloadBytes).putLong(timeMillis), origins);
+    output.putInt(payloadBytes).putLong(stamp.timeMillis());
+    output.putLong(stamp.barrierTime().passedMillis()).putLong(stamp.barrierTime().offset());
+    BatchOrigin.writeOrigins(output, origins);
     return output.put(section);
   }
 
-  /** Returns the size of the header's fields after the conflict section. */
+  private static int getFixedHeaderBytes(int version) {
+    return switch (version) {
+      case 1 -> Integer.BYTES;
+      case 2, 3 -> STAMP_OFFSET;
+      default -> FIXED_HEADER_BYTES;
+    };
+  }
+
+  /** Returns the size of the header's fixed fields after the conflict section. */
   private static int getTrailerBytes(EntryKind kind, int version) {
     return (kind.hasPartReference() ? PartReference.SIZE_BYTES : 0)
-        + (hasExpiryBase(kind, version) ? Long.BYTES : 0);
+        + (hasExpiryBase(kind, version) || kind == EntryKind.TIME_RESET ? Long.BYTES : 0);
   }
 
   private static boolean hasExpiryBase(EntryKind kind, int version) {
@@ -150,12 +192,16 @@ public final class BatchEntry {
     kind = EntryKind.of(entry);
     formatVersion = EntryKind.getVersion(entry);
     timeMillis = readTimeMillis(entry);
-    int originsOffset =
-        header.position() + (formatVersion == 1 ? Integer.BYTES : FIXED_HEADER_BYTES);
+    barrierTime =
+        formatVersion < 4 ? BarrierTime.NONE : readStamp(entry, header.position() + STAMP_OFFSET);
+    int originsOffset = header.position() + getFixedHeaderBytes(formatVersion);
     origins = BatchOrigin.readOrigins(entry, originsOffset);
     int sectionEnd =
         section.decodeSection(entry, originsOffset + BatchOrigin.computeSizeBytes(origins));
-    if (sectionEnd + getTrailerBytes(kind, formatVersion) != header.limit()) {
+    if (kind == EntryKind.TIME_IMPORT && sectionEnd <= header.limit()) {
+      byte[] trailer = Arrays.copyOfRange(entry, sectionEnd, header.limit());
+      timeHistory = RecordCodec.decode(TimeHistory.class, trailer);
+    } else if (sectionEnd + getTrailerBytes(kind, formatVersion) != header.limit()) {
       throw new MalformedDataException(
           "sectionEnd=" + sectionEnd + " differs from headerEnd=" + header.limit());
     }
@@ -166,6 +212,7 @@ public final class BatchEntry {
         hasExpiryBase(kind, formatVersion)
             ? Bytes.getLong(entry, sectionEnd + PartReference.SIZE_BYTES)
             : 0;
+    expireWithinMillis = kind == EntryKind.TIME_RESET ? Bytes.getLong(entry, sectionEnd) : 0;
     splitPayload = null;
     if (kind != EntryKind.BATCH) {
       checkSplitEntry();
@@ -191,6 +238,11 @@ public final class BatchEntry {
   public void checkPart(byte[] part) {
     decodeEntry(part);
     SplitPayload.checkPart(part, getPartReference().index() == 0);
+  }
+
+  private static BarrierTime readStamp(byte[] entry, int offset) {
+    long passedMillis = Bytes.getLong(entry, offset);
+    return new BarrierTime(Bytes.getLong(entry, offset + Long.BYTES), passedMillis, Long.MAX_VALUE);
   }
 
   private void checkSplitEntry() {
@@ -223,6 +275,21 @@ public final class BatchEntry {
   /** See {@link #readTimeMillis}. */
   public long getTimeMillis() {
     return timeMillis;
+  }
+
+  /** Returns the round that stamped the entry, without its upper bound, which is not stored. */
+  public BarrierTime getBarrierTime() {
+    return barrierTime;
+  }
+
+  /** See {@link #encodeTimeReset}. */
+  public long getExpireWithinMillis() {
+    return expireWithinMillis;
+  }
+
+  /** The entry must be a {@link EntryKind#TIME_IMPORT}. */
+  public TimeHistory getTimeHistory() {
+    return requireNonNull(timeHistory);
   }
 
   public List<BatchOrigin> getOrigins() {

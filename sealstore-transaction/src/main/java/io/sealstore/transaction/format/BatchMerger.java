@@ -1,6 +1,7 @@
 package io.sealstore.transaction.format;
 
 import io.sealstore.Position;
+import io.sealstore.log.client.BarrierTime;
 import io.sealstore.log.storage.EntryMerger;
 import io.sealstore.log.storage.EntryMerger.Part;
 import io.sealstore.protocol.BucketRange;
@@ -37,9 +38,13 @@ public final class BatchMerger implements EntryMerger {
     List<BatchOrigin> origins = new ArrayList<>(parts.size());
     int recordCount = 0;
     long timeMillis = 0;
+    BarrierTime barrierTime = BarrierTime.NONE;
     for (Part part : parts) {
       int passedCount = copyPassedRecords(part, section, fragments);
       timeMillis = Math.max(timeMillis, batch.getTimeMillis());
+      if (batch.getBarrierTime().passedMillis() > barrierTime.passedMillis()) {
+        barrierTime = batch.getBarrierTime();
+      }
       BatchOrigin origin = batch.getOrigins().getFirst();
       origins.add(
           new BatchOrigin(origin.gatewayIncarnation(), origin.batchId(), recordCount, passedCount));
@@ -49,8 +54,9 @@ public final class BatchMerger implements EntryMerger {
       throw new MalformedDataException("recordCount=" + recordCount + " is too high for an entry");
     }
     section.putShort(0, (short) recordCount);
+    var stamp = new BatchStamp(timeMillis, 0, /* isMemoryFull= */ false, barrierTime);
     return BatchEntry.writeHeader(
-            EntryKind.BATCH, timeMillis, origins, section.flip(), fragments.position())
+            EntryKind.BATCH, stamp, origins, section.flip(), fragments.position())
         .put(fragments.flip())
         .array();
   }

@@ -1,13 +1,19 @@
 package io.sealstore.transaction.format;
 
 import static io.sealstore.transaction.format.ConflictSectionWriter.ALL_FLAGS;
+import static io.sealstore.transaction.format.ConflictSectionWriter.ALL_VALIDITY_FIELDS;
 import static io.sealstore.transaction.format.ConflictSectionWriter.FIXED_RECORD_BYTES;
 import static io.sealstore.transaction.format.ConflictSectionWriter.FLAGS_OFFSET;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HASH_COUNT_OFFSET;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_COUNTERS;
+import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_DEADLINE;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_MAXIMUMS;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_ORIGIN_POSITION;
+import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_PIN;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_RANGES;
+import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_VALIDITY;
+import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_VALID_UNTIL;
+import static io.sealstore.transaction.format.ConflictSectionWriter.IS_PURGE;
 import static io.sealstore.transaction.format.ConflictSectionWriter.READ_END_OFFSET;
 import static io.sealstore.transaction.format.ConflictSectionWriter.RUN_COUNT_OFFSET;
 import static io.sealstore.transaction.format.ConflictSectionWriter.WRITE_START_OFFSET;
@@ -19,14 +25,15 @@ import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Validity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * A reusable decoder of the format of {@link ConflictSectionWriter}. It validates a whole section
- * before any of it is used, and allocates only for range reads and counter updates. Key hashes,
- * runs and non-empty sort key lists are each numbered across the records of the section.
+ * before any of it is used, and allocates only for range reads, counter updates and validities. Key
+ * hashes, runs and non-empty sort key lists are each numbered across the records of the section.
  */
 public final class ConflictSection {
   private static final int INITIAL_KEY_CAPACITY = 64;
@@ -186,7 +193,25 @@ public final class ConflictSection {
     record.ranges = (flags & HAS_RANGES) != 0 ? decodeRanges() : List.of();
     record.counterUpdates =
         (flags & HAS_COUNTERS) != 0 ? decodeCounterUpdates((flags & HAS_MAXIMUMS) != 0) : List.of();
+    record.validity = (flags & HAS_VALIDITY) != 0 ? decodeValidity() : Validity.UNLIMITED;
+    if ((flags & IS_PURGE) != 0) {
+      record.listEnd = record.listStart; // A purge conflicts with no range read.
+    }
     record.flags = flags;
+    if (record.isPin()) {
+      int readCount = record.readEnd - record.readStart + record.ranges.size();
+      Limits.checkLimit("pinnedReadCount", readCount, Limits.MAX_RECORD_KEYS);
+    }
+  }
+
+  private Validity decodeValidity() {
+    int fields = bytes[cursor++] & 0xFF;
+    Limits.checkLimit("validityFields", fields, ALL_VALIDITY_FIELDS);
+    return new Validity(
+        (fields & HAS_VALID_UNTIL) != 0 ? readLong() : Validity.NEVER,
+        (fields & HAS_DEADLINE) != 0 ? readLong() : Validity.NEVER,
+        (fields & HAS_DEADLINE) != 0 ? readLong() : 0,
+        (fields & HAS_PIN) != 0 ? readLong() : Validity.NO_PIN);
   }
 
   private List<RangeRead> decodeRanges() {

@@ -9,6 +9,7 @@ import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Validity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -20,16 +21,20 @@ import java.util.List;
  * section = u16 recordCount, record*
  * record  = i64 clientId, i32 slot, i64 sequence, i64 snapshot, u16 hashCount, u16 readEnd,
  *           u16 writeStart, u16 runCount, u8 flags, i64 keyHash*, run*,
- *           [i64 originPosition], [u16 rangeCount, range*], [u16 counterCount, counter*]
+ *           [i64 originPosition], [u16 rangeCount, range*], [u16 counterCount, counter*],
+ *           [validity]
  * run     = u16 bucket, sortKeyList
  * range   = i64 partitionHash, bytes from, bytes to
  * counter = i64 delta, i64 minimum, [i64 maximum], bytes key
  * bytes   = u16 size, u8*
+ * validity = u8 fields, [i64 validUntilMillis], [i64 deadlineMillis, i64 firstCallPosition],
+ *            [i64 pinId]
  * </pre>
  *
  * The hashes before {@code readEnd} are read and those from {@code writeStart} on are written, so a
  * key that is both can be listed once. A run holds consecutive mutations of one partition, see
- * {@link SortKeyLists}.
+ * {@link SortKeyLists}. A purge reads its keys, and reads and writes a second hash of each, so that
+ * it aborts only other purges (rule 13).
  */
 final class ConflictSectionWriter {
   static final int HAS_ORIGIN_POSITION = 1;
@@ -37,13 +42,24 @@ final class ConflictSectionWriter {
   static final int HAS_COUNTERS = 4;
   static final int HAS_MAXIMUMS = 8;
   static final int IS_MEMORY_FULL = 16;
-  static final int ALL_FLAGS = 31;
+  static final int HAS_VALIDITY = 32;
+  static final int IS_PURGE = 64;
+  static final int ALL_FLAGS = 127;
   static final int HASH_COUNT_OFFSET = 28;
   static final int READ_END_OFFSET = 30;
   static final int WRITE_START_OFFSET = 32;
   static final int RUN_COUNT_OFFSET = 34;
   static final int FLAGS_OFFSET = 36;
   static final int FIXED_RECORD_BYTES = 37;
+
+  // The fields of a validity.
+  static final int HAS_VALID_UNTIL = 1;
+  static final int HAS_DEADLINE = 2;
+  static final int HAS_PIN = 4;
+  static final int ALL_VALIDITY_FIELDS = 7;
+
+  private static final int MAX_VALIDITY_BYTES = 1 + 4 * Long.BYTES;
+  private static final long PURGE_HASH_MASK = 0xA0761D6478BD642FL;
 
   /** Only this many reads and writes are matched with each other, which takes quadratic time. */
   private static final int MAX_MATCHED_COUNT = Long.SIZE;
@@ -103,6 +119,9 @@ final class ConflictSectionWriter {
               + SortKeyLists.FIRST_KEY_OFFSET
               + mutation.key().getSortKeySize();
     }
+    if ((flags & HAS_VALIDITY) != 0) {
+      sizeBytes += MAX_VALIDITY_BYTES;
+    }
     if ((flags & HAS_ORIGIN_POSITION) != 0) {
       sizeBytes += Long.BYTES;
     }
@@ -136,7 +155,15 @@ final class ConflictSectionWriter {
         .putLong(record.snapshot())
         .position(recordOffset + FIXED_RECORD_BYTES);
     int readCount = record.reads().keyHashes().length;
-    int matchCount = writeHashes(output, record.reads().keyHashes(), record.mutations());
+    int matchCount;
+    if ((flags & IS_PURGE) == 0) {
+      matchCount = writeHashes(output, record.reads().keyHashes(), record.mutations());
+    } else {
+      Arrays.stream(record.reads().keyHashes()).forEach(output::putLong);
+      record.mutations().forEach(purge -> output.putLong(purge.key().getHash() ^ PURGE_HASH_MASK));
+      matchCount = record.mutations().size();
+      readCount += matchCount;
+    }
     int runCount = writeRuns(output, record.mutations());
     output
         .putShort(
@@ -165,6 +192,26 @@ final class ConflictSectionWriter {
         }
         writeBytes(output, update.key().getEncoded());
       }
+    }
+    if ((flags & HAS_VALIDITY) != 0) {
+      writeValidity(output, record.reads().validity());
+    }
+  }
+
+  private static void writeValidity(ByteBuffer output, Validity validity) {
+    int fields =
+        (validity.validUntilMillis() == Validity.NEVER ? 0 : HAS_VALID_UNTIL)
+            | (validity.deadlineMillis() == Validity.NEVER ? 0 : HAS_DEADLINE)
+            | (validity.pinId() == Validity.NO_PIN ? 0 : HAS_PIN);
+    output.put((byte) fields);
+    if ((fields & HAS_VALID_UNTIL) != 0) {
+      output.putLong(validity.validUntilMillis());
+    }
+    if ((fields & HAS_DEADLINE) != 0) {
+      output.putLong(validity.deadlineMillis()).putLong(validity.firstCallPosition());
+    }
+    if ((fields & HAS_PIN) != 0) {
+      output.putLong(validity.pinId());
     }
   }
 
@@ -228,7 +275,18 @@ final class ConflictSectionWriter {
   private static int getFlags(TransactionRecord record) {
     return (record.originPosition() == record.snapshot() ? 0 : HAS_ORIGIN_POSITION)
         | (record.reads().ranges().isEmpty() ? 0 : HAS_RANGES)
+        | (record.dependsOnTime() ? HAS_VALIDITY : 0)
+        | (hasOnlyPurges(record.mutations()) ? IS_PURGE : 0)
         | (record.counterUpdates().isEmpty() ? 0 : getCounterFlags(record.counterUpdates()));
+  }
+
+  private static boolean hasOnlyPurges(List<Mutation> mutations) {
+    for (int index = 0; index < mutations.size(); index++) {
+      if (mutations.get(index).kind() != Mutation.Kind.EXPIRE) {
+        return false;
+      }
+    }
+    return !mutations.isEmpty();
   }
 
   private static int getCounterFlags(List<CounterUpdate> updates) {

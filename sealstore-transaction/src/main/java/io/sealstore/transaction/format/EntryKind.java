@@ -21,12 +21,16 @@ public enum EntryKind {
   /** One record, whose mutations are in earlier parts. */
   SPLIT_BATCH,
   /** Discards all earlier parts, so that a checkpoint of the replay tables can start. */
-  PART_DISCARD;
+  PART_DISCARD,
+  /** Lowers log time to the entry's stamp (rule 13). */
+  TIME_RESET,
+  /** Adds the {@link TimeHistory} of a backup, during its restore. */
+  TIME_IMPORT;
 
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;
 
-  public static final byte FORMAT_VERSION = 3;
+  public static final byte FORMAT_VERSION = 4;
 
   private static final EntryKind[] KINDS = values();
 
@@ -51,7 +55,11 @@ public enum EntryKind {
 
   /** Returns whether the entry is a {@link BatchEntry}, which changes the state of replay. */
   public boolean isBatch() {
-    return this == BATCH || hasPartReference() || this == PART_DISCARD;
+    return this == BATCH
+        || hasPartReference()
+        || this == PART_DISCARD
+        || this == TIME_RESET
+        || this == TIME_IMPORT;
   }
 
   boolean hasPartReference() {

@@ -2,7 +2,10 @@ package io.sealstore.transaction.format;
 
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.Validity;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -31,6 +34,7 @@ public final class RecordView {
   int listEnd;
   List<RangeRead> ranges = List.of();
   List<CounterUpdate> counterUpdates = List.of();
+  Validity validity = Validity.UNLIMITED;
 
   RecordView(ConflictSection section) {
     this.section = section;
@@ -118,7 +122,35 @@ public final class RecordView {
   }
 
   public boolean isCancellation() {
-    return writeStart == writeEnd && !hasCounterUpdates();
+    return !hasWrites() && !isPin();
+  }
+
+  /** Returns whether the record starts a pin. */
+  public boolean isPin() {
+    return !hasWrites()
+        && validity.pinId() != Validity.NO_PIN
+        && (hasKeyReads() || !ranges.isEmpty());
+  }
+
+  public boolean isPurge() {
+    return (flags & ConflictSectionWriter.IS_PURGE) != 0;
+  }
+
+  public boolean hasValidity() {
+    return (flags & ConflictSectionWriter.HAS_VALIDITY) != 0;
+  }
+
+  public Validity getValidity() {
+    return validity;
+  }
+
+  /** Returns a copy of the reads, without their validity. */
+  public ReadSet copyReads() {
+    return new ReadSet(Arrays.copyOfRange(section.getHashes(), readStart, readEnd), ranges);
+  }
+
+  private boolean hasWrites() {
+    return writeStart != writeEnd || hasCounterUpdates();
   }
 
   /** Returns whether the gateway knew of a reader without memory for another counter. */

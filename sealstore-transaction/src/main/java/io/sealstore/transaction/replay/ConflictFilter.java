@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the conflict check at the sequencer, so that records that would abort stay out of the log.
- * It is advisory (rule 9). If it records a write that replay does not commit, it refuses only
- * snapshots below that write's position, so the retry passes.
+ * It is advisory (rule 9). If it records a write that replay does not commit, as when log time
+ * aborts the record, it refuses only snapshots below that write's position, so the retry passes.
  */
 public final class ConflictFilter implements GrantFilter {
   private static final int GENERATION_COUNT = 2;
@@ -95,8 +95,10 @@ public final class ConflictFilter implements GrantFilter {
         nextIndex++;
       }
     }
+    // A tick has no record.
     return new Decision(
-        refusals.size() < section.getRecordCount(), FilterFormat.encodeOutput(refusals));
+        refusals.isEmpty() || refusals.size() < section.getRecordCount(),
+        FilterFormat.encodeOutput(refusals));
   }
 
   @Override
@@ -107,13 +109,18 @@ public final class ConflictFilter implements GrantFilter {
   /** Returns null if the record at {@code index} passes, and then it gets {@code position}. */
   private @Nullable Outcome filterRecord(ConflictSection section, int index, long position) {
     RecordView record = section.getRecord(index);
+    if (record.isPin()) {
+      return null;
+    }
     long reservationId = input.getReservationId(index);
     Outcome conflict = record.isCancellation() ? null : findConflict(section, record);
     if (!record.isCancellation() && !input.isResubmission(index)) {
       // Where transactions take turns, a reservation hides a conflict, so that the retry queues.
       Outcome reserved =
-          conflict != null
-                  && (input.isLastAttempt(index) || !reservations.isSerial(conflict.causeHash()))
+          record.isPurge()
+                  || (conflict != null
+                      && (input.isLastAttempt(index)
+                          || !reservations.isSerial(conflict.causeHash())))
               ? null
               : reservations.findRefusal(
                   section, record, input.getPriorityLevel(index), reservationId);

@@ -4,6 +4,8 @@ import io.sealstore.Key;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.transaction.Pin;
+import io.sealstore.transaction.format.TimeHistory;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  * part = u8 0, Summary
  *      | u8 1, u8 table, u8 startsGeneration, i64 highestPosition, row*
  *      | u8 2, (i64 value, u16 keySize, key)*
+ *      | u8 3, TimeHistory
+ *      | u8 4, PinRow
  * </pre>
  */
 public final class ReplaySnapshot {
   private static final byte SUMMARY_PART = 0;
   private static final byte ROWS_PART = 1;
   private static final byte COUNTERS_PART = 2;
+  private static final byte TIME_PART = 3;
+  private static final byte PIN_PART = 4;
 
   /** Exceeds the prefix of a part plus the largest row or counter. */
   private static final int PART_SLACK_BYTES = 4096;
@@ -40,14 +46,19 @@ public final class ReplaySnapshot {
     }
   }
 
+  /** A pin, and the position of the record that started it. */
+  public record PinRow(long position, Pin pin) {}
+
+  private record PendingRecord(byte partType, Record value) {}
+
   private record PendingGeneration(int tableIndex, Generation generation) {}
 
   /** An exported generation leaves the queue, so this snapshot no longer retains it. */
   private final Queue<PendingGeneration> generations = new ArrayDeque<>();
 
+  private final Queue<PendingRecord> records = new ArrayDeque<>();
   private final Queue<CounterSegment.Snapshot> counterSegments;
   private Iterator<Map.Entry<Key, Long>> counters = List.<Map.Entry<Key, Long>>of().iterator();
-  private @Nullable Summary summary;
   private int rowCursor;
 
   ReplaySnapshot(
@@ -56,7 +67,8 @@ public final class ReplaySnapshot {
       long logBytes,
       long digest,
       List<Generations<?>> tables,
-      CounterTable counterTable) {
+      CounterTable counterTable,
+      TimeTable timeTable) {
     long[] evictedPositions = new long[tables.size()];
     for (int index = 0; index < tables.size(); index++) {
       evictedPositions[index] = tables.get(index).getEvictedPosition();
@@ -64,21 +76,29 @@ public final class ReplaySnapshot {
         generations.add(new PendingGeneration(index, generation));
       }
     }
-    this.summary = new Summary(format, batchOffset, logBytes, digest, evictedPositions);
+    var summary = new Summary(format, batchOffset, logBytes, digest, evictedPositions);
+    records.add(new PendingRecord(SUMMARY_PART, summary));
+    TimeHistory history = timeTable.exportHistory();
+    if (!history.isEmpty()) {
+      records.add(new PendingRecord(TIME_PART, history));
+    }
+    timeTable.exportPins().forEach(row -> records.add(new PendingRecord(PIN_PART, row)));
     this.counterSegments = counterTable.takeSnapshot();
   }
 
   public boolean hasNextPart() {
-    return summary != null || !generations.isEmpty() || hasNextCounter();
+    return !records.isEmpty() || !generations.isEmpty() || hasNextCounter();
   }
 
   /** Returns a buffer whose remaining bytes are the next part, of about {@code targetBytes}. */
   public ByteBuffer exportNextPart(int targetBytes) {
+    PendingRecord pending = records.poll();
+    if (pending != null) {
+      byte[] encoded = RecordCodec.encode(pending.value());
+      return Entries.wrap(new byte[1 + encoded.length]).put(pending.partType()).put(encoded).flip();
+    }
     ByteBuffer output = Entries.wrap(new byte[targetBytes + PART_SLACK_BYTES]);
-    if (summary != null) {
-      output.put(SUMMARY_PART).put(RecordCodec.encode(summary));
-      summary = null;
-    } else if (!generations.isEmpty()) {
+    if (!generations.isEmpty()) {
       exportRows(targetBytes, output.put(ROWS_PART));
     } else {
       exportCounters(targetBytes, output.put(COUNTERS_PART));
@@ -88,7 +108,10 @@ public final class ReplaySnapshot {
 
   /** Loads the little-endian {@code part} into the tables. Returns the summary if it holds it. */
   static @Nullable Summary importPart(
-      ByteBuffer part, List<Generations<?>> tables, CounterTable counterTable) {
+      ByteBuffer part,
+      List<Generations<?>> tables,
+      CounterTable counterTable,
+      TimeTable timeTable) {
     byte type = part.get();
     switch (type) {
       case SUMMARY_PART -> {
@@ -96,6 +119,8 @@ public final class ReplaySnapshot {
       }
       case ROWS_PART -> importRows(part, tables.get(part.get()));
       case COUNTERS_PART -> importCounters(part, counterTable);
+      case TIME_PART -> timeTable.importHistory(readRecord(TimeHistory.class, part));
+      case PIN_PART -> timeTable.addPin(readRecord(PinRow.class, part));
       default -> throw new MalformedDataException("partType=" + type + " is unknown");
     }
     return null;
@@ -108,7 +133,7 @@ public final class ReplaySnapshot {
     if (part.get(part.position()) == ROWS_PART) {
       tables.get(part.get(part.position() + 1)).addGeneration(); // The rows may continue one.
     }
-    Summary summary = importPart(part, tables, new CounterTable());
+    Summary summary = importPart(part, tables, new CounterTable(), new TimeTable());
     if (summary != null) {
       summary.checkFormat(format);
     }
@@ -143,7 +168,7 @@ public final class ReplaySnapshot {
   }
 
   private static Summary importSummary(ByteBuffer part, List<Generations<?>> tables) {
-    Summary summary = RecordCodec.decode(Summary.class, readBytes(part, part.remaining()));
+    Summary summary = readRecord(Summary.class, part);
     for (int index = 0; index < tables.size(); index++) {
       tables.get(index).raiseEvictedPosition(summary.evictedPositions()[index]);
     }
@@ -161,6 +186,10 @@ public final class ReplaySnapshot {
       long value = part.getLong();
       counterTable.setValue(Key.wrapEncoded(readBytes(part, part.getChar())), value);
     }
+  }
+
+  private static <T extends Record> T readRecord(Class<T> type, ByteBuffer part) {
+    return RecordCodec.decode(type, readBytes(part, part.remaining()));
   }
 
   private static byte[] readBytes(ByteBuffer input, int size) {

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.LogTime;
@@ -42,6 +43,7 @@ public final class Replayer {
   private final CounterTable counters;
   private final RestoreFence fence;
   private final PartTable parts;
+  private final TimeTable times = new TimeTable();
   private final Map<Verdict, Metrics.Counter> verdictCounters = new EnumMap<>(Verdict.class);
   private final Metrics.Counter recordCounter;
   private final Metrics.Counter duplicateCounter;
@@ -107,6 +109,7 @@ public final class Replayer {
     conflicts.searchSection(section);
     clients.searchSection(section, batch.getFormatVersion());
     fence.loadCounter();
+    updateTime(Position.pack(offset, 0), sink);
     outcomes.clear();
     counterValues.clear();
     skippedCount = 0;
@@ -168,6 +171,9 @@ public final class Replayer {
     Outcome failure =
         conflicts.findConflict(
             snapshot, hashes, 0, hashes.length, reads.ranges(), EntryKind.FORMAT_VERSION);
+    if (failure == null && times.hasExpired(reads.validity(), snapshot)) {
+      return Outcome.ofExpiry(Position.getSnapshotAt(batchOffset));
+    }
     return failure != null ? failure : new Outcome(Verdict.COMMITTED, 0, 0);
   }
 
@@ -191,7 +197,9 @@ public final class Replayer {
     return fence.isSet();
   }
 
-  /** Returns a hash of all positions and outcomes so far. It is the same on every shard. */
+  /**
+   * Returns a hash of all positions, outcomes and log times so far. It is the same on every shard.
+   */
   public long getDigest() {
     return digest;
   }
@@ -201,14 +209,19 @@ public final class Replayer {
     return batchOffset;
   }
 
-  /** Returns the log time of the last batch that was applied here, or 0. */
+  /** Returns the commit time of the last batch that was applied here, or 0. */
   public long getBatchTimeMillis() {
     return batch.getTimeMillis();
   }
 
   /** Returns the log time after the last batch. It is the same on every shard. */
   public LogTime getLogTime() {
-    return LogTime.ZERO;
+    return times.getTime();
+  }
+
+  /** Returns the encoded history of log time, which a restore imports into the new log. */
+  public byte[] exportTimeState() {
+    return RecordCodec.encode(times.exportHistory());
   }
 
   /** Returns the total size of all batches so far. It is the same on every shard. */
@@ -237,12 +250,12 @@ public final class Replayer {
     if (hasParts()) {
       throw new IllegalStateException("a snapshot would omit partBytes=" + parts.getSizeBytes());
     }
-    return new ReplaySnapshot(format, batchOffset, logBytes, digest, listTables(), counters);
+    return new ReplaySnapshot(format, batchOffset, logBytes, digest, listTables(), counters, times);
   }
 
   /** Loads the next part of a snapshot. A new replayer must load all parts before any batch. */
   public void importPart(ByteBuffer part) {
-    ReplaySnapshot.Summary summary = ReplaySnapshot.importPart(part, listTables(), counters);
+    ReplaySnapshot.Summary summary = ReplaySnapshot.importPart(part, listTables(), counters, times);
     if (summary != null) {
       summary.checkFormat(format);
       batchOffset = summary.batchOffset();
@@ -273,7 +286,40 @@ public final class Replayer {
         parts.removeUpload(batch.getPartReference().uploadId());
       }
       case PART_DISCARD -> parts.clear();
+      case TIME_RESET, TIME_IMPORT -> {}
       default -> throw new IllegalArgumentException("entryKind=" + batch.getKind());
+    }
+  }
+
+  private void updateTime(long position, MutationSink sink) {
+    LogTime previous = times.getTime();
+    times.applyStamp(batch.getBarrierTime());
+    if (batch.getKind() == EntryKind.TIME_RESET) {
+      times.applyReset(position, batch.getBarrierTime(), batch.getExpireWithinMillis());
+    } else if (batch.getKind() == EntryKind.TIME_IMPORT && fence.isSet()) {
+      times.importHistory(batch.getTimeHistory());
+    }
+    publishTime(previous, position, sink);
+  }
+
+  /** Any first copy that names a pin ends it, whatever its verdict, except the pin's own record. */
+  private void updatePin(RecordView record, boolean isCommitted, long position, MutationSink sink) {
+    LogTime previous = times.getTime();
+    if (!record.isPin()) {
+      times.endPin(record.getValidity().pinId());
+    } else if (isCommitted) {
+      times.startPin(record.getValidity().pinId(), position, record.copyReads());
+    }
+    publishTime(previous, position, sink);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The table replaces the instance at each change.
+  private void publishTime(LogTime previous, long position, MutationSink sink) {
+    LogTime time = times.getTime();
+    if (time != previous) {
+      mixIntoDigest(time.millis());
+      mixIntoDigest(time.getResetPosition() + time.pins().size());
+      sink.setLogTime(position, time);
     }
   }
 
@@ -295,6 +341,9 @@ public final class Replayer {
     if (abort == null && record.hasCounterUpdates()) {
       abort = applyCounterUpdates(record, position, sink);
     }
+    if (record.hasValidity()) {
+      updatePin(record, abort == null, position, sink);
+    }
     if (abort != null) {
       clients.insertRow(record, position, abort.verdict(), abort.position(), abort.causeHash());
       getCounter(abort.verdict()).increment();
@@ -313,6 +362,15 @@ public final class Replayer {
     Outcome fenced = fence.checkRecord(record, position);
     if (fenced != null) {
       return fenced;
+    }
+    if (record.hasValidity()) {
+      if (record.isPin()) {
+        return null;
+      }
+      Outcome invalid = times.checkRecord(record.getValidity(), record.getSnapshot(), position);
+      if (invalid != null) {
+        return invalid;
+      }
     }
     if (record.getSnapshot() >= position) {
       // No reader of this log can have served that snapshot, so the reads prove nothing.

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.log.client.BarrierTime;
 import io.sealstore.log.storage.EntryMerger;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -23,6 +25,7 @@ import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.SplitPayloadWriter;
+import io.sealstore.transaction.format.TimeHistory;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.ReplaySnapshot;
 import io.sealstore.transaction.replay.Replayer;
@@ -66,18 +69,18 @@ class LogFormatTest {
    * Replay must derive the stored checkpoint. Only the version in each entry's header has changed.
    */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void replaysEarlierVersion(int version) throws IOException {
     List<String> stored = readLines(version);
     addDerivedLines(HexFormat.of().parseHex(stored.getFirst().substring("batch ".length())));
 
     assertThat(lines)
-        .map(line -> line.replaceFirst("(?<=(Chunk|manifest|request) .{8})03", "0" + version))
-        .isEqualTo(stored);
+        .map(line -> line.replaceFirst("(?<=(Chunk|manifest|request) .{8})04", "0" + version))
+        .isEqualTo(stored.stream().filter(line -> !line.matches("(part|splitBatch) .*")).toList());
   }
 
   @Test
-  void encodesVersionThree() throws IOException {
+  void encodesVersionFour() throws IOException {
     List<TransactionRecord> records = new ArrayList<>(createRecords());
     List<Mutation> writes =
         List.of(
@@ -93,12 +96,17 @@ class LogFormatTest {
             ReadSet.EMPTY,
             List.of(),
             List.of(new CounterUpdate(EVENT.toCounterKey(), 1, 0))));
+    records.addAll(createTimedRecords());
+    var time = new BarrierTime(BATCH_OFFSET - 1, 998, 1001);
     byte[] first =
         BatchEntry.encodeEntry(
             7, 8, new BatchStamp(1000, 1001, /* isMemoryFull= */ false), records.subList(0, 5));
     byte[] second =
         BatchEntry.encodeEntry(
-            9, 10, new BatchStamp(999, 1002, /* isMemoryFull= */ true), records.subList(5, 7));
+            9,
+            10,
+            new BatchStamp(999, 1002, /* isMemoryFull= */ true, time),
+            records.subList(5, records.size()));
     addDerivedLines(
         new BatchMerger()
             .mergeParts(
@@ -120,24 +128,45 @@ class LogFormatTest {
             new BatchStamp(1000, 1001, /* isMemoryFull= */ false),
             records.get(5),
             new PartReference(1, 1)));
-    Files.write(Path.of("target/log-format-3.txt"), lines);
+    addLine("timeReset", BatchEntry.encodeTimeReset(time, 60_000));
+    addLine(
+        "timeImport",
+        BatchEntry.encodeTimeImport(
+            new TimeHistory(
+                5, List.of(new LogTime.Reset(6, 9)), new long[] {7, 10}, new long[] {7, 9})));
+    Files.write(Path.of("target/log-format-4.txt"), lines);
 
-    assertThat(lines).isEqualTo(readLines(3));
+    assertThat(lines).isEqualTo(readLines(4));
   }
 
   /** Its parts hold expiry times, and its split batch has no expiry base. */
   @Test
   void replaysSplitCommitOfVersionTwo() {
-    byte[] part = HexFormat.of().parseHex(SPLIT_PART_OF_VERSION_TWO);
+    assertThat(decodeExpiryTimes(SPLIT_PART_OF_VERSION_TWO, SPLIT_BATCH_OF_VERSION_TWO))
+        .containsExactly(2001L);
+  }
+
+  @Test
+  void replaysSplitCommitOfVersionThree() throws IOException {
+    List<String> entries =
+        readLines(3).reversed().stream()
+            .map(line -> line.substring(line.indexOf(' ') + 1))
+            .toList();
+
+    assertThat(decodeExpiryTimes(entries.get(1), entries.get(0))).containsExactly(2001L, 0L);
+  }
+
+  private static List<Long> decodeExpiryTimes(String partHex, String batchHex) {
+    byte[] part = HexFormat.of().parseHex(partHex);
     var batch = new BatchEntry(BucketRange.ALL);
-    batch.decodeEntry(HexFormat.of().parseHex(SPLIT_BATCH_OF_VERSION_TWO));
+    batch.decodeEntry(HexFormat.of().parseHex(batchHex));
     batch.decodeParts(List.of(part));
     List<Long> expiryTimes = new ArrayList<>();
     batch.emitMutations(
         batch.getSection().getRecord(0),
         1,
         (_, _, _, _, _, _, _, expiryMillis) -> expiryTimes.add(expiryMillis));
-    assertThat(expiryTimes).containsExactly(2001L);
+    return expiryTimes;
   }
 
   private static List<String> readLines(int version) throws IOException {
@@ -204,6 +233,16 @@ class LogFormatTest {
         new TransactionRecord(createId(3), 0, 0, ReadSet.EMPTY, List.of(), decrement),
         new TransactionRecord(createId(4), 0, Long.MAX_VALUE, ReadSet.EMPTY, List.of(), increment),
         TransactionRecord.ofCancellation(createId(5), snapshot));
+  }
+
+  /** Returns a pin, a record with every field of a validity, and a purge. */
+  private static List<TransactionRecord> createTimedRecords() {
+    TransactionRecord first = createRecords().getFirst();
+    ReadSet reads = ReadSet.EMPTY.limitValidUntil(2000).withDeadline(3000, 0).withPinId(12);
+    return List.of(
+        TransactionRecord.ofPin(createId(8), 0, /* pinId= */ 11, first.reads()),
+        new TransactionRecord(createId(9), 0, 0, reads, first.mutations(), List.of()),
+        TransactionRecord.ofPurge(createId(10), 0, List.of(Key.of("hold", "A", "1"))));
   }
 
   private static TransactionId createId(int slot) {

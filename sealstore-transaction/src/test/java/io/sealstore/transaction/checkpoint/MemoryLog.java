@@ -56,7 +56,10 @@ final class MemoryLog {
     environment.addMessageHandler(Write.class, (_, write) -> handleWrite(write));
     environment.addMessageHandler(
         ConfirmRequest.class,
-        (sender, request) -> sender.send(new Confirm(request.requestId(), environment.getSelf())));
+        (sender, request) ->
+            sender.send(
+                new Confirm(
+                    request.requestId(), environment.getSelf(), environment.getWallClockMillis())));
     environment.addMessageHandler(ReadEntries.class, this::handleRead);
     environment.addMessageHandler(Trim.class, (_, trim) -> handleTrim(trim));
     environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);

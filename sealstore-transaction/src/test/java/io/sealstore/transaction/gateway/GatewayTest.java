@@ -375,7 +375,8 @@ class GatewayTest {
   private void loseEntry() {
     log.addMessageHandler(
         ConfirmRequest.class,
-        (sender, request) -> sender.send(new Confirm(request.requestId(), new Member("log", 1))));
+        (sender, request) ->
+            sender.send(new Confirm(request.requestId(), new Member("log", 1), 0)));
     sendFromLog(new Filled(1, OFFSET));
     runMillis(10);
   }

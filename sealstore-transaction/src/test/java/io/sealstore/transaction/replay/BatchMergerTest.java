@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.log.client.BarrierTime;
 import io.sealstore.log.storage.EntryMerger.Part;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
@@ -14,9 +15,11 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.format.BatchOrigin;
+import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.FilterFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BatchMergerTest {
@@ -48,6 +51,23 @@ class BatchMergerTest {
     assertThat(IntStream.range(0, 4).mapToObj(index -> entry.getSection().getRecord(index).getId()))
         .containsExactly(
             records.get(0).id(), records.get(2).id(), records.get(3).id(), records.get(4).id());
+  }
+
+  @Test
+  void keepsHighestStamp() {
+    var entry = new BatchEntry(BucketRange.ALL);
+    List<Part> ticks =
+        LongStream.of(20, 30, 10)
+            .mapToObj(millis -> new BarrierTime(millis / 10, millis, millis))
+            .map(time -> new BatchStamp(0, 0, /* isMemoryFull= */ false, time))
+            .map(stamp -> new Part(BatchEntry.encodeEntry(7, 1, stamp, List.of()), new byte[0]))
+            .toList();
+
+    entry.decodeEntry(merger.mergeParts(ticks));
+
+    assertThat(entry.getBarrierTime())
+        .extracting(BarrierTime::offset, BarrierTime::passedMillis)
+        .containsExactly(3L, 30L);
   }
 
   @Test

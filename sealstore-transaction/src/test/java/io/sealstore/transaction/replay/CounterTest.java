@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchStamp;
-import io.sealstore.transaction.format.EntryKind;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -34,11 +32,12 @@ class CounterTest {
   @Test
   void limitsCounterCountOnlyInEntriesOfVersionOne() {
     for (int index = 0; index < VERSION_1_LIMIT; index++) {
-      assertThat(applyEntry(convertToVersionOne(encodeAddition(index, 1, false))))
+      assertThat(applyEntry(TestRecords.convertToVersion(1, encodeAddition(index, 1, false))))
           .isEqualTo(Verdict.COMMITTED);
     }
 
-    assertThat(applyEntry(convertToVersionOne(encodeAddition(VERSION_1_LIMIT, 1, false))))
+    assertThat(
+            applyEntry(TestRecords.convertToVersion(1, encodeAddition(VERSION_1_LIMIT, 1, false))))
         .isEqualTo(Verdict.OUT_OF_BOUNDS);
     assertThat(applyEntry(encodeAddition(VERSION_1_LIMIT, 1, false))).isEqualTo(Verdict.COMMITTED);
   }
@@ -118,18 +117,6 @@ class CounterTest {
     TransactionRecord record =
         TestRecords.createCounterRecord(offset, new CounterUpdate(createKey(index), delta, 0));
     return BatchEntry.encodeEntry(1, offset, new BatchStamp(0, 0, isMemoryFull), List.of(record));
-  }
-
-  /** Removes the time, which follows the header size, version, kind and payload size. */
-  private static byte[] convertToVersionOne(byte[] entry) {
-    int timeOffset = Integer.BYTES + EntryKind.PREFIX_BYTES + Integer.BYTES;
-    int timeEnd = timeOffset + Long.BYTES;
-    return Entries.wrap(new byte[entry.length - Long.BYTES])
-        .put(entry, 0, timeOffset)
-        .put(entry, timeEnd, entry.length - timeEnd)
-        .putInt(0, Entries.wrap(entry).getInt(0) - Long.BYTES)
-        .put(Integer.BYTES, (byte) 1)
-        .array();
   }
 
   private Verdict applyEntry(byte[] entry) {

@@ -39,9 +39,8 @@ class PartitionRangesTest {
     var reads = new ReadSet(new long[0], ranges);
     byte[] entry =
         BatchEntry.encodeEntry(1, 2, List.of(createRecord(2, 0, reads, createSeat("floor-123/1"))));
-    entry[Integer.BYTES] = formatVersion;
 
-    shard.replayer.applyBatch(2, entry, shard);
+    shard.replayer.applyBatch(2, TestRecords.convertToVersion(formatVersion, entry), shard);
 
     assertThat(shard.replayer.collectOutcomes().getFirst().verdict()).isEqualTo(expected);
     assertThat(shard.replayer.validateReads(0, reads).verdict())

@@ -25,6 +25,7 @@ final class ReplayModel {
   private record ClientRow(long sequence, Outcome outcome) {}
 
   private final Map<Key, Long> writePositions = new HashMap<>();
+  private final Map<Key, Long> purgePositions = new HashMap<>();
   private final Map<TransactionId, ClientRow> clientRows = new HashMap<>();
   private final Map<Key, String> records = new TreeMap<>();
   private final Map<Key, Long> counters = new HashMap<>();
@@ -65,6 +66,12 @@ final class ReplayModel {
     for (RangeRead read : record.reads().ranges()) {
       lastWrites.add(findLastWrite(read.partitionHash(), key -> isInRange(key, read)));
     }
+    if (isPurge(record)) {
+      for (Mutation purge : record.mutations()) {
+        long purgePosition = purgePositions.getOrDefault(purge.key(), 0L);
+        lastWrites.add(new Outcome(Verdict.CONFLICT, purgePosition, preferredCauseHash));
+      }
+    }
     lastWrites.removeIf(write -> write.position() <= record.snapshot());
     if (!lastWrites.isEmpty()) {
       return Collections.max(
@@ -91,7 +98,12 @@ final class ReplayModel {
       return;
     }
     for (Mutation mutation : record.mutations()) {
-      writeRecord(mutation.key(), outcome.position(), mutation.isDelete(), mutation.value());
+      if (isPurge(record)) {
+        purgePositions.put(mutation.key(), outcome.position());
+        records.remove(mutation.key());
+      } else {
+        writeRecord(mutation.key(), outcome.position(), mutation.isDelete(), mutation.value());
+      }
     }
     updateCounters(record, counters);
     for (CounterUpdate update : record.counterUpdates()) {
@@ -129,6 +141,10 @@ final class ReplayModel {
             .max()
             .orElse(0);
     return new Outcome(Verdict.CONFLICT, position, causeHash);
+  }
+
+  private static boolean isPurge(TransactionRecord record) {
+    return record.mutations().stream().allMatch(write -> write.kind() == Mutation.Kind.EXPIRE);
   }
 
   private static boolean isInRange(Key key, RangeRead read) {

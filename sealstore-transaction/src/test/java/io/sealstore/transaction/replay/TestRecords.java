@@ -2,6 +2,7 @@ package io.sealstore.transaction.replay;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
@@ -9,6 +10,7 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.format.EntryKind;
 import java.util.Arrays;
 import java.util.List;
 
@@ -32,6 +34,18 @@ final class TestRecords {
   static TransactionRecord createCounterRecord(long clientId, CounterUpdate... updates) {
     return new TransactionRecord(
         new TransactionId(clientId, 0, 1), 0, 0, ReadSet.EMPTY, List.of(), List.of(updates));
+  }
+
+  /** Removes from a batch the times that {@code version}, at most 3, does not have. */
+  static byte[] convertToVersion(int version, byte[] entry) {
+    int timesEnd = Integer.BYTES + EntryKind.PREFIX_BYTES + Integer.BYTES + 3 * Long.BYTES;
+    int removedBytes = (version == 1 ? 3 : 2) * Long.BYTES;
+    return Entries.wrap(new byte[entry.length - removedBytes])
+        .put(entry, 0, timesEnd - removedBytes)
+        .put(entry, timesEnd, entry.length - timesEnd)
+        .putInt(0, Entries.wrap(entry).getInt(0) - removedBytes)
+        .put(Integer.BYTES, (byte) version)
+        .array();
   }
 
   static ReadSet readKeys(Key... keys) {

@@ -1,0 +1,78 @@
+package io.sealstore.log.client;
+
+/** The wall clocks of the replicas that have confirmed one round of the barrier (rule 13). */
+final class ClockReadings {
+  /** Readings that are further apart do not count as the same time. */
+  static final long MAX_SPREAD_MILLIS = 100;
+
+  private final int tolerance;
+
+  /** In ascending order. */
+  private final long[] readingsMillis;
+
+  private final int[] replicaIndexes;
+  private int readingCount;
+  private int replicaMask;
+
+  ClockReadings(int tolerance, int replicaCount) {
+    this.tolerance = tolerance;
+    this.readingsMillis = new long[replicaCount];
+    this.replicaIndexes = new int[replicaCount];
+  }
+
+  /** Ignores all but the first reading of a replica. */
+  void addReading(int replicaIndex, long wallClockMillis) {
+    if ((replicaMask & 1 << replicaIndex) != 0) {
+      return;
+    }
+    replicaMask |= 1 << replicaIndex;
+    int index = readingCount++;
+    for (; index > 0 && readingsMillis[index - 1] > wallClockMillis; index--) {
+      readingsMillis[index] = readingsMillis[index - 1];
+      replicaIndexes[index] = replicaIndexes[index - 1];
+    }
+    readingsMillis[index] = wallClockMillis;
+    replicaIndexes[index] = replicaIndex;
+  }
+
+  int getReplicaMask() {
+    return replicaMask;
+  }
+
+  boolean hasQuorum() {
+    return readingCount > tolerance;
+  }
+
+  /** Returns the (f+1)th highest reading, which a correct clock has reached. */
+  long getPassedMillis() {
+    return readingsMillis[readingCount - 1 - tolerance];
+  }
+
+  /** Returns the (f+1)th lowest reading, which a correct clock has not exceeded. */
+  long getUpperMillis() {
+    return readingsMillis[tolerance];
+  }
+
+  boolean hasAgreement() {
+    return hasQuorum() && getUpperMillis() - getPassedMillis() <= MAX_SPREAD_MILLIS;
+  }
+
+  /** Returns the f+1 replicas whose readings are closest to each other. */
+  int findClosestQuorumMask() {
+    int bestStart = 0;
+    for (int start = 1; start + tolerance < readingCount; start++) {
+      if (getSpreadMillis(start) < getSpreadMillis(bestStart)) {
+        bestStart = start;
+      }
+    }
+    int mask = 0;
+    for (int index = bestStart; index <= bestStart + tolerance; index++) {
+      mask |= 1 << replicaIndexes[index];
+    }
+    return mask;
+  }
+
+  private long getSpreadMillis(int start) {
+    return readingsMillis[start + tolerance] - readingsMillis[start];
+  }
+}

@@ -1,0 +1,126 @@
+package io.sealstore.log.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.AdminMessage.TimeReply;
+import io.sealstore.protocol.message.AdminMessage.TimeRequest;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Checks the clock of a stripe's only replica against those of other failure domains (rule 13).
+ * They only widen a round's bounds, so it is safe to extend their readings by the local clock.
+ */
+final class ReferenceClocks {
+  private static final int MIN_REFERENCE_COUNT = 2;
+  private static final int MAX_REFERENCE_COUNT = 4;
+  private static final long POLL_INTERVAL_MILLIS = 1000;
+  private static final long MAX_AGE_MILLIS = 10_000;
+
+  private record Reading(long wallClockMillis, long localMillis) {
+    long extendTo(long nowLocalMillis) {
+      return wallClockMillis + nowLocalMillis - localMillis;
+    }
+  }
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final Map<Long, String> nodeIdsByRequestId = new HashMap<>();
+  private final Map<String, Reading> readingsByNodeId = new HashMap<>();
+
+  /** The replica's reading at the start of the last poll. */
+  private Reading replicaReading = new Reading(0, 0);
+
+  /** The replies that must arrive before the replica's clock counts as checked. */
+  private int awaitedReplyCount;
+
+  ReferenceClocks(NodeContext context, Runnable onReply) {
+    this.context = context;
+    this.environment = context.environment();
+    environment.addMessageHandler(
+        TimeReply.class,
+        (_, reply) -> {
+          String nodeId = nodeIdsByRequestId.remove(reply.requestId());
+          if (nodeId != null) {
+            readingsByNodeId.put(nodeId, new Reading(reply.wallClockMillis(), getLocalMillis()));
+            awaitedReplyCount--;
+            onReply.run();
+          }
+        });
+  }
+
+  /** Polls the references if that is due, and awaits them if the replica's clock has jumped. */
+  void checkReading(String replicaId, long wallClockMillis) {
+    long localMillis = getLocalMillis();
+    long ageMillis = localMillis - replicaReading.localMillis();
+    boolean hasJumped =
+        Math.abs(wallClockMillis - replicaReading.extendTo(localMillis))
+            > ClockReadings.MAX_SPREAD_MILLIS;
+    if (!hasJumped && ageMillis < POLL_INTERVAL_MILLIS) {
+      return;
+    }
+    replicaReading = new Reading(wallClockMillis, localMillis);
+    List<String> nodeIds = selectNodeIds(replicaId);
+    readingsByNodeId.keySet().retainAll(nodeIds);
+    readingsByNodeId.values().removeIf(old -> localMillis - old.localMillis() > MAX_AGE_MILLIS);
+    boolean needsReplies = !nodeIds.isEmpty() && (hasJumped || ageMillis > MAX_AGE_MILLIS);
+    awaitedReplyCount = needsReplies ? MIN_REFERENCE_COUNT : 0;
+    nodeIdsByRequestId.clear();
+    for (String nodeId : nodeIds) {
+      long requestId = environment.createRequestId();
+      nodeIdsByRequestId.put(requestId, nodeId);
+      environment.getPeer(nodeId).send(new TimeRequest(requestId));
+    }
+  }
+
+  boolean isAwaitingReplies() {
+    return awaitedReplyCount > 0;
+  }
+
+  void stopWaiting() {
+    awaitedReplyCount = 0;
+  }
+
+  /** Returns the median of all clocks. Of two medians, it is the one closer to the replica's. */
+  long computeMedianMillis(long replicaMillis) {
+    if (readingsByNodeId.size() < MIN_REFERENCE_COUNT) {
+      return replicaMillis;
+    }
+    long localMillis = getLocalMillis();
+    long[] sorted = new long[readingsByNodeId.size() + 1];
+    int count = 0;
+    sorted[count++] = replicaMillis;
+    for (Reading reading : readingsByNodeId.values()) {
+      sorted[count++] = reading.extendTo(localMillis);
+    }
+    Arrays.sort(sorted);
+    return Math.clamp(replicaMillis, sorted[(count - 1) / 2], sorted[count / 2]);
+  }
+
+  /** Returns one node of each other failure domain, because the nodes of one may share a clock. */
+  private List<String> selectNodeIds(String replicaId) {
+    List<Topology.Node> nodes = context.getTopology().nodes();
+    Set<String> domains = new HashSet<>();
+    nodes.stream()
+        .filter(node -> node.id().equals(replicaId))
+        .forEach(node -> domains.add(node.failureDomain()));
+    List<String> nodeIds =
+        nodes.stream()
+            .filter(node -> domains.add(node.failureDomain()))
+            .limit(MAX_REFERENCE_COUNT)
+            .map(Topology.Node::id)
+            .toList();
+    return nodeIds.size() < MIN_REFERENCE_COUNT ? List.of() : nodeIds;
+  }
+
+  private long getLocalMillis() {
+    return NANOSECONDS.toMillis(environment.getNanoTime());
+  }
+}
