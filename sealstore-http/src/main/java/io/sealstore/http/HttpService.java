@@ -2,6 +2,7 @@ package io.sealstore.http;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
@@ -47,6 +48,7 @@ public final class HttpService implements AutoCloseable {
   private final NodeConfig node;
   private final DeletionBudget deletions;
   private @Nullable AdminClient admin;
+  private @Nullable Channel serverChannel;
 
   /**
    * Starts to serve {@code address}, on the listen address of {@code node} if it has one.
@@ -67,8 +69,9 @@ public final class HttpService implements AutoCloseable {
     this.node = node;
     this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
     try {
-      new HttpListener(address, credentials, limits, metrics, this::createRoutes)
-          .listen(eventLoops, requireNonNullElse(node.httpListenAddress(), address));
+      serverChannel =
+          new HttpListener(address, credentials, limits, metrics, this::createRoutes)
+              .listen(eventLoops, requireNonNullElse(node.httpListenAddress(), address));
     } catch (IOException e) {
       close();
       throw e;
@@ -77,6 +80,11 @@ public final class HttpService implements AutoCloseable {
 
   @Override
   public void close() {
+    // An event loop that is shutting down would reject a newly accepted connection.
+    if (serverChannel != null) {
+      serverChannel.close().awaitUninterruptibly();
+      serverChannel = null;
+    }
     EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
     closeAdminClient();
   }

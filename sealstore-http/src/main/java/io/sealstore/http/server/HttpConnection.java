@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.ReferenceCountUtil;
 import io.sealstore.transport.Sockets;
+import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -70,6 +71,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private Future<?> timer;
   private @Nullable Route route;
   private @Nullable RequestReader reader;
+
+  /** Whether a request has been answered, and the next has not started. */
+  private boolean isIdle;
+
   private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isClient;
@@ -100,7 +105,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (state == State.READING) {
+      if (isIdle) {
+        enterState(State.READING);
+      }
       handleInput((HttpObject) message);
+      isIdle = state == State.READING && message instanceof LastHttpContent;
     } else {
       // The end of a refused request without a body, which is decoded together with its head.
       ReferenceCountUtil.release(message);
@@ -258,9 +267,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!isStreaming) {
       isStreaming = true;
       var status = HttpResponseStatus.valueOf(response.status());
-      var _ =
-          channel.write(
-              addHeaders(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status), response));
+      HttpResponse head =
+          addHeaders(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status), response);
+      // By default, nginx and compressing proxies hold events back until a buffer is full.
+      head.headers()
+          .set(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform")
+          .add("x-accel-buffering", "no");
+      var _ = channel.write(head);
     }
     listener.streams.addEvents(channel, response.body());
     writeEvents(0, response.nextPart());
@@ -311,6 +324,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     } else if (failure == null && isKeepAlive) {
       enterState(State.READING);
+      isIdle = true;
       decoder.resumeDecoding();
     } else {
       countSocketTimeout(failure);
@@ -339,9 +353,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The timeout covers a whole request or response, so single bytes do not extend it. */
   private void checkTimeout() {
     long elapsedNanos = state == State.HANDLING ? 0 : System.nanoTime() - stateStartNanos;
-    long remainingNanos = listener.limits.timeout().toNanos() - elapsedNanos;
+    Duration timeout = listener.limits.timeout();
+    long remainingNanos = (isIdle ? listener.getIdleTimeout() : timeout).toNanos() - elapsedNanos;
     if (remainingNanos > 0) {
-      timer = scheduleTimer(remainingNanos);
+      timer = scheduleTimer(Math.min(remainingNanos, timeout.toNanos()));
     } else {
       listener.timeoutCount.increment();
       Sockets.abortChannel(channel);

@@ -28,6 +28,14 @@ public record HttpLimits(
     return 2 * maxBufferedBytes;
   }
 
+  /**
+   * Returns how long an idle connection is kept, normally 630 s. A load balancer that keeps it for
+   * longer can send a request while it closes: AWS's keeps it for 60 s, and Google's for 600 s.
+   */
+  Duration getMaxIdleTime() {
+    return timeout.multipliedBy(21);
+  }
+
   /** Returns how many of the connections can be event streams. */
   int getMaxStreamCount() {
     return Math.ceilDiv(maxConnectionCount, 16);

@@ -11,6 +11,7 @@ import io.sealstore.transport.Sockets;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,9 +66,9 @@ public final class HttpListener {
     metrics.setGauge("http_connections", "Open HTTP connections", connectionCount::get);
   }
 
-  /** Listens until {@code eventLoops} is shut down. */
-  public void listen(EventLoopGroup eventLoops, Address listenAddress) throws IOException {
-    Sockets.openListener(
+  /** Listens until the returned channel is closed. */
+  public Channel listen(EventLoopGroup eventLoops, Address listenAddress) throws IOException {
+    return Sockets.openListener(
         eventLoops,
         new InetSocketAddress(listenAddress.host(), listenAddress.port()),
         this::acceptChannel);
@@ -83,6 +84,15 @@ public final class HttpListener {
           "the connections reached maxClientCount=" + limits.getMaxClientCount());
     }
     channel.closeFuture().addListener(_ -> clientCount.decrementAndGet());
+  }
+
+  /**
+   * Returns how long a connection may wait between requests. It is short if connections are scarce.
+   */
+  Duration getIdleTimeout() {
+    return connectionCount.get() > limits.maxConnectionCount() / 2
+        ? limits.timeout()
+        : limits.getMaxIdleTime();
   }
 
   private static LongAdder addCounter(Metrics metrics, String name, String description) {

@@ -25,10 +25,12 @@ final class OriginPolicy {
   }
 
   /** Throws if the request is for a foreign host name or from a foreign page. */
-  void checkRequest(String path, HttpHeaders headers) {
+  void checkRequest(String path, boolean isProbe, HttpHeaders headers) {
     String host = headers.get(HttpHeaderNames.HOST, "");
+    // HAProxy's health check has no Host by default, which every browser sends.
+    boolean isHealthCheck = isProbe && host.isEmpty();
     // With TLS, the browser has compared the name with the certificate.
-    if (!usesTls && !host.equals(lastAcceptedHost)) {
+    if (!usesTls && !isHealthCheck && !host.equals(lastAcceptedHost)) {
       checkHost(host);
       lastAcceptedHost = host;
     }

@@ -26,15 +26,19 @@ final class Router {
 
   /** Returns the route of {@code head}, or throws {@link HttpFailure}. */
   Route findRoute(HttpRequest head, String path) {
-    originPolicy.checkRequest(path, head.headers());
     Route route = routesByPath.get(path);
+    boolean isProbe = route != null && route.kind() == Route.Kind.PROBE;
+    originPolicy.checkRequest(path, isProbe, head.headers());
     if (route == null) {
       throw new HttpFailure(
           ErrorCode.NOT_FOUND,
           "path=%s is not one of %s; only gateways serve /v1"
               .formatted(path, routesByPath.keySet()));
     }
-    HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+    // HAProxy's health check has this method by default.
+    boolean isHealthCheck = isProbe && head.method().equals(HttpMethod.OPTIONS);
+    HttpMethod method =
+        isHealthCheck || head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     if (!route.method().equals(method)) {
       throw new HttpFailure(
           ErrorCode.METHOD_NOT_ALLOWED,

@@ -185,6 +185,43 @@ class HttpListenerTest {
   }
 
   @Test
+  void keepsIdleConnectionBetweenRequestsUnlessConnectionsAreScarce() throws Exception {
+    startListener(SHORT_TIMEOUT, 4);
+    try (Socket socket = sendText(formatGet("/text"))) {
+      // Each of these connections lasts for the timeout.
+      assertThat(exchangeText("") + exchangeText("")).isEmpty();
+      socket.getOutputStream().write(LAST_REQUEST.getBytes(UTF_8));
+
+      assertThat(readToEnd(socket)).contains("?last");
+    }
+    try (Socket _ = sendText(formatGet("/delayed"));
+        Socket _ = sendText(formatGet("/delayed"));
+        Socket idleSocket = sendText(formatGet("/text"))) {
+      assertThat(exchangeText("") + exchangeText("") + exchangeText("")).isEmpty();
+      idleSocket.setSoTimeout(1);
+
+      assertThat(readToEnd(idleSocket)).contains("200");
+    }
+  }
+
+  @Test
+  void answersDefaultHealthCheckOfLoadBalancer() throws Exception {
+    startListener(LONG_TIMEOUT);
+
+    assertThat(exchangeText("OPTIONS /probe HTTP/1.0\r\n\r\n")).contains("200 OK");
+    assertThat(exchangeText("OPTIONS /text HTTP/1.0\r\n\r\n")).contains("405");
+  }
+
+  @Test
+  void forbidsProxiesToBufferStream() throws Exception {
+    startListener(LONG_TIMEOUT);
+    delayedResponse.complete(Response.ofEvents(new byte[1], null));
+
+    assertThat(exchangeText(formatGet("/delayed-stream")))
+        .contains("x-accel-buffering: no", "no-transform");
+  }
+
+  @Test
   void timesOutBodyThatKeepsArriving() throws Exception {
     startListener(SHORT_TIMEOUT);
     try (Socket socket = sendText(formatPostHead("Content-Length: 900000000000"))) {
