@@ -3,34 +3,26 @@
 import os
 import time
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import cast
 
+from ._attempt import Attempt
 from ._commits import Call, Committer
-from ._contention import Contender, is_queue_refusal
-from ._errors import NotAppliedError, OutcomeUnknownError
+from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
 from ._gateways import Deadline, Gateways, create_tls_context
-from ._log import KnownLog
-from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
-from ._transaction import CONDITION_PAGE_SIZE, Transaction
+from ._reads import MAX_PAGE_SIZE, ReadSender, encode_range, read_records, scan_records
+from ._transaction import Transaction
 from ._values import IdempotencyKey, Json, Key, Record, Result, T
-from ._values import convert_to_millis, decode_bytes, decode_key, encode_bytes, encode_key
+from ._values import convert_to_millis, decode_bytes, decode_key, decode_record, encode_bytes, encode_key
 
-CONFLICT_REASONS = ("condition_failed", "conflict")
-
-# The gateway gives these before it compares the conditions.
+# The gateway gives these before it compares the reads.
 INVALID_WRITE_REASONS = ("invalid_request", "body_too_large")
-
-# A gateway refuses a commit with more.
-MAX_CONDITION_COUNT = 20_000
 
 # The largest keys of one page stay below the size limit of a transaction.
 DELETION_PAGE_SIZE = 2048
-
-# A commit needs a write. This key's is never applied, because no commit has the position FAILING_VERSION.
-ABSENT_KEY = Key("sealstore-python", "")
-FAILING_VERSION = "1"
 
 
 class Client:
@@ -55,8 +47,7 @@ class Client:
         if credentials_directory is not None:
             tls_context = create_tls_context(Path(credentials_directory), identity)
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, tls_context, allow_insecure)
-        self._known_log = KnownLog(self._gateways)
-        self._committer = Committer(self._gateways, self._known_log)
+        self._committer = Committer(self._gateways)
         self._timeout_seconds = timeout_seconds
 
     def __enter__(self) -> "Client":
@@ -71,7 +62,7 @@ class Client:
 
     def get_records(self, keys: Sequence[Key]) -> list[Record | None]:
         """Reads up to 1,000 keys at one current snapshot. None stands for an absent record."""
-        return read_records(self._gateways, keys, Deadline(self._timeout_seconds))[0]
+        return read_records(self._create_read_sender(), keys)
 
     def get_counter(self, key: Key) -> int:
         reply = self._gateways.send_request("read", {"counters": [encode_key(key)]}, Deadline(self._timeout_seconds))
@@ -81,8 +72,15 @@ class Client:
         self, table: str, partition_key: str | bytes, prefix: str | bytes = b"", limit: int | None = None
     ) -> list[Record]:
         """Returns records in the order of their sort keys. Each page of 1,000 has a snapshot of its own."""
-        deadline = Deadline(self._timeout_seconds)
-        return scan_records(self._gateways, Key(table, partition_key, prefix), limit, deadline)[0]
+        return scan_records(self._create_read_sender(), Key(table, partition_key, prefix), limit)
+
+    def scan_table(self, table: str) -> Iterator[Record]:
+        """Yields all records of table at one snapshot, in no order. Each page has its own timeout."""
+        request: Json | None = {"table": table}
+        while request is not None:
+            page = self._gateways.send_request("scan-table", request, Deadline(self._timeout_seconds))
+            yield from map(decode_record, page["records"])
+            request = page.get("next")
 
     def scan_counters(self, table: str, partition_key: str | bytes, prefix: str | bytes = b"") -> dict[Key, int]:
         """Returns the counters that are not 0, in the order of their sort keys, in pages like scan."""
@@ -145,9 +143,8 @@ class Client:
         deadline = Deadline(self._timeout_seconds if timeout_seconds is None else timeout_seconds)
         with self._committer.register_call(idempotency_key) as call:
             if idempotency_key is not None:
-                key, empty_attempt = idempotency_key, Transaction(self._gateways, self._known_log, deadline)
                 reply = self._committer.resolve_earlier_commits(
-                    call, key, deadline, lambda: self._validate_reads(empty_attempt, key, {}, deadline)
+                    call, idempotency_key, deadline, lambda: self._roll_back(encode_idempotency_key(call.key), deadline)
                 )
                 if reply is not None:
                     return decode_result(reply, cast(T, None))
@@ -162,6 +159,8 @@ class Client:
         Both answers are final: a commit that is still undecided is cancelled. Any client can call
         this. Raises OutcomeUnknownError if there is no answer, and ValueError if transaction_id is malformed.
         """
+        if not isinstance(transaction_id, str):
+            raise ValueError(f"transaction_id={transaction_id!r} is not a str")
         try:
             return self._committer.resolve_outcome(transaction_id, Deadline(self._timeout_seconds))
         except OutcomeUnknownError as error:
@@ -171,62 +170,67 @@ class Client:
                 raise ValueError(cause.message) from None
             raise
 
+    def _create_read_sender(self) -> ReadSender:
+        return partial(self._gateways.send_request, deadline=Deadline(self._timeout_seconds))
+
     def _run_attempts(
         self, function: Callable[[Transaction], T], call: Call, deadline: Deadline
     ) -> Result[T] | BaseException:
-        """Returns the result, or the exception that follows from current reads."""
-        contender = Contender(self._gateways, deadline, call.key)
-        conflict_keys: set[Key | None] = set()
+        """Returns the result, or the function's exception. The gateway decides whether and when an attempt follows."""
+        retry_token, has_queued = None, False
         while True:
-            transaction = Transaction(self._gateways, self._known_log, deadline, conflict_keys)
+            transaction = Transaction(Attempt(self._gateways, deadline, retry_token))
             try:
-                return self._run_attempt(function, transaction, contender, call, deadline)
+                return self._run_attempt(function, transaction, has_queued, call, deadline)
             except NotAppliedError as error:
-                if error.reason not in CONFLICT_REASONS and not is_queue_refusal(error):
+                if error.retry is None:
                     raise
-                conflict_keys.add(error.key)
-                contender.wait_for_retry(transaction, error)
+                deadline.record_failure(error)
+                retry = error.retry
+            has_queued = retry["queued"]
+            while retry["queued"]:
+                request = transaction._encode_accesses() | {"options": {"retryToken": retry["retryToken"]}}
+                retry = self._gateways.send_request("retry", request | {"idempotencyKey": call.key and call.key.name}, deadline)
+            time.sleep(min(retry["delayMillis"] / 1000, deadline.get_remaining_seconds()))
+            retry_token = retry["retryToken"]
 
     def _run_attempt(
-        self,
-        function: Callable[[Transaction], T],
-        transaction: Transaction,
-        contender: Contender,
-        call: Call,
-        deadline: Deadline,
+        self, function: Callable[[Transaction], T], transaction: Transaction, has_queued: bool, call: Call, deadline: Deadline
     ) -> Result[T] | BaseException:
-        key, start_time = call.key, time.monotonic()
-        value, failure, reply = cast(T, None), None, None
+        value, failure = cast(T, None), None
         try:
             value = function(transaction)
         except BaseException as error:
             if is_interruption(error):
                 raise
-            # Even the failure of a read can result from outdated ones, which selected its keys.
             failure = error
-        contender.record_attempt(time.monotonic() - start_time)
+        if transaction._attempt.read_conflict is not None:
+            raise transaction._attempt.read_conflict
+        fields = encode_idempotency_key(call.key) | transaction._attempt.encode_options()
         writes = transaction._encode_writes() if failure is None else {}
-        if "storedResult" in writes and key is None:
+        if "storedResult" in writes and call.key is None:
             raise ValueError("set_stored_result needs an idempotency_key")
         if writes:
-            request = {"conditions": transaction._encode_conditions(), **writes, **encode_idempotency_key(key)}
             try:
-                request |= contender.encode_reservation()
-                reply = self._committer.commit_writes(request, transaction._log_id, call, deadline)
+                request = transaction._encode_read_set() | writes | fields
+                return decode_result(self._committer.commit_writes(request, call, deadline), value)
             except NotAppliedError as error:
                 if error.reason not in INVALID_WRITE_REASONS:
                     raise
                 failure = error
-        if reply is None:
-            try:
-                # The fence of a key would wait for the turn, which has reserved that key too.
-                turn_field = {} if key is None else contender.encode_reservation()
-                reply = self._validate_reads(transaction, key, turn_field, deadline)
-            finally:
-                contender.decline_turn()
-        if reply is None:
-            return Result(None, False, None, value) if failure is None else failure
-        return decode_result(reply, value)
+        if call.key is not None:
+            if reply := self._roll_back(fields, deadline):
+                return decode_result(reply, value)
+        elif has_queued:
+            # After a failure, the lease ends the turn.
+            with suppress(SealstoreError):
+                self._gateways.send_once("rollback", fields, deadline)
+        return Result(None, False, None, value) if failure is None else failure
+
+    def _roll_back(self, fields: Json, deadline: Deadline) -> Json | None:
+        """Ends a transaction without writes. Returns the reply of the commit that has used its key, if any."""
+        reply = self._gateways.send_request("rollback", fields, deadline)
+        return reply if reply["duplicate"] else None
 
     def _fetch_deletion_bound(self, deadline: Deadline) -> Json:
         """Returns the fields that keep a delayed deletion from deleting what is written after this call."""
@@ -237,53 +241,6 @@ class Client:
         deadline = Deadline(self._timeout_seconds)
         request = request | self._fetch_deletion_bound(deadline)
         return int(self._gateways.send_deletion("delete-idempotency-keys", request, deadline)["deletedCount"])
-
-    def _validate_reads(
-        self, transaction: Transaction, key: IdempotencyKey | None, turn_field: Json, deadline: Deadline
-    ) -> Json | None:
-        """Raises NotAppliedError if a read is outdated. Returns the reply of the commit that used key, if any."""
-        if key is None and transaction._snapshot_count <= 1:
-            return None
-        conditions, fields, reply = transaction._encode_conditions(), encode_idempotency_key(key) | turn_field, None
-        needs_pages = len(conditions) > MAX_CONDITION_COUNT
-        if not needs_pages:
-            try:
-                reply = self._compare_conditions(conditions, transaction._find_last_read(), fields, deadline)
-            except NotAppliedError as error:
-                if error.reason not in INVALID_WRITE_REASONS or len(conditions) <= CONDITION_PAGE_SIZE:
-                    raise
-                needs_pages = True
-        if needs_pages:
-            reply = self._validate_pages(transaction, fields, deadline)
-        if reply is None and transaction._snapshot_count > 1:
-            self._known_log.check_id(transaction._log_id, self._known_log.fetch_id(deadline))
-        return reply
-
-    def _validate_pages(self, transaction: Transaction, key_fields: Json, deadline: Deadline) -> Json | None:
-        """Each condition holds from its read until its page, so all of them hold at the first page."""
-        transaction._has_paged_validation = True
-        conditions = transaction._encode_interval_conditions()
-        reply = self._compare_conditions(conditions[:CONDITION_PAGE_SIZE], None, key_fields, deadline)
-        if reply is None:
-            for start in range(CONDITION_PAGE_SIZE, len(conditions), CONDITION_PAGE_SIZE):
-                self._compare_conditions(conditions[start : start + CONDITION_PAGE_SIZE], None, {}, deadline)
-        return reply
-
-    def _compare_conditions(
-        self, conditions: list[Json], last_read: tuple[Key, int] | None, key_fields: Json, deadline: Deadline
-    ) -> Json | None:
-        """Raises NotAppliedError if a condition fails. last_read, if any, has the key and version of the last one."""
-        # The last condition always fails, so nothing is written. The error has its key's version, and any other that fails.
-        last_key, last_version = last_read or (ABSENT_KEY, None)
-        failing_condition = {"key": encode_key(last_key), "version": FAILING_VERSION}
-        conditions = (conditions if last_read is None else conditions[:-1]) + [failing_condition]
-        request = {"conditions": conditions, "deletes": [encode_key(ABSENT_KEY)], **key_fields}
-        try:
-            return self._gateways.send_request("commit", request, deadline)
-        except NotAppliedError as error:
-            if error.key != last_key or len(error.failed_versions) != 1 or last_version not in (None, *error.failed_versions):
-                raise
-        return None
 
 
 def is_interruption(error: BaseException) -> bool:

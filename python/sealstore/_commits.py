@@ -6,14 +6,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
-from ._contention import is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import TRANSIENT_REASONS, Deadline, Gateways, is_single_copy_refusal
-from ._log import KnownLog
 from ._values import IdempotencyKey, Json
 
 # A gateway resolves joined ids as one, which has committed if one of its parts has.
 ID_SEPARATOR = "-"
+
+# Only a restored log has positions above this.
+MIN_RESTORED_POSITION = 2**53
 
 
 @dataclass(eq=False)
@@ -70,9 +71,8 @@ class Committer:
     It is thread-safe without a lock, which a forked process could inherit in the locked state.
     """
 
-    def __init__(self, gateways: Gateways, known_log: KnownLog) -> None:
+    def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
-        self._known_log = known_log
         self._unknown_commits_by_id: dict[str, UnknownCommit] = {}
         self._running_calls: set[Call] = set()
 
@@ -85,12 +85,11 @@ class Committer:
         finally:
             self._running_calls.discard(call)
 
-    def commit_writes(self, request: Json, read_log_id: str | None, call: Call, deadline: Deadline) -> Json:
+    def commit_writes(self, request: Json, call: Call, deadline: Deadline) -> Json:
         key = call.key
         while True:
             start_time = time.monotonic()
             id_reply = self._gateways.send_request("transaction-id", {}, deadline)
-            self._known_log.check_id(read_log_id, id_reply["logId"])
             transaction_id = call.open_id = str(id_reply["transactionId"])
             try:
                 reply = self._send_commit(request | {"transactionId": transaction_id}, deadline)
@@ -100,7 +99,7 @@ class Committer:
                 return reply
             except NotAppliedError as error:
                 call.open_id = None
-                if error.reason not in TRANSIENT_REASONS or is_queue_refusal(error):
+                if error.reason not in TRANSIENT_REASONS or error.retry is not None:
                     raise
                 deadline.wait_for_retry(error)
             except BaseException:
@@ -192,7 +191,7 @@ class Committer:
         if not open_ids:
             return None
         try:
-            log_id, is_restored = self._known_log.fetch_state(deadline)
+            log_id, is_restored = self._fetch_log_state(deadline)
             try:
                 reply = find_duplicate()
             except NotAppliedError as error:
@@ -201,7 +200,8 @@ class Committer:
                 # The record of another request shows no more than an absent key does.
                 reply = None
             if reply is None:
-                self._known_log.check_id(log_id, self._known_log.fetch_id(deadline))
+                if self._fetch_log_state(deadline)[0] != log_id:
+                    raise NotAppliedError("conflict", "the cluster was created anew or restored")
                 if not is_restored and any(commits[open_id].log_id != log_id for open_id in open_ids):
                     raise NotAppliedError("conflict", "the cluster was created anew, and a restore may still bring the key")
             # A key that is absent within its lifetime was never written, or was deleted on purpose.
@@ -222,6 +222,11 @@ class Committer:
         state = "is forgotten" if committed_reply is None else "has applied"
         message = f"an earlier commit with this idempotency_key {state}, and {detail}"
         raise OutcomeUnknownError(message, ID_SEPARATOR.join(open_ids), is_forgotten=committed_reply is None)
+
+    def _fetch_log_state(self, deadline: Deadline) -> tuple[str, bool]:
+        """Returns the id of the log, and whether a restore into it has begun."""
+        reply = self._gateways.send_request("position", {}, deadline)
+        return reply["logId"], int(reply["position"]) >= MIN_RESTORED_POSITION
 
     def _send_commit(self, request: Json, deadline: Deadline) -> Json:
         """Raises NotAppliedError only if no copy of the request can take effect."""

@@ -1,8 +1,6 @@
 """The failures of a call."""
 
-from collections.abc import Sequence
-
-from ._values import Key
+from ._values import Json, Key
 
 
 class SealstoreError(Exception):
@@ -13,16 +11,15 @@ class NotAppliedError(SealstoreError):
     """The call has had no effect and never will.
 
     The reason is an error code of the HTTP API, or "timeout". The key, if there is one, is that of
-    the conflicting record or of the counter that is out of bounds.
+    the conflicting record or of the counter that is out of bounds. retry is internal.
     """
 
-    def __init__(self, reason: str, message: str, key: Key | None = None, failed_versions: Sequence[int] = ()) -> None:
+    def __init__(self, reason: str, message: str, key: Key | None = None, retry: Json | None = None) -> None:
         super().__init__(reason, message, key)
         self.reason = reason
         self.message = message
         self.key = key
-        self.failed_versions = failed_versions
-        self.failed_condition_count = len(failed_versions)
+        self.retry = retry
 
     def __str__(self) -> str:
         return f"reason={self.reason}: {self.message}"

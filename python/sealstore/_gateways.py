@@ -25,8 +25,9 @@ CHUNK_BYTES = 64 << 10
 
 # The longest timeout that a gateway accepts.
 MAX_TIMEOUT_SECONDS = 60.0
+MAX_MILLIS = 2**31 - 1
 
-# A gateway closes a connection that has been idle for 30 s.
+# A gateway with many connections closes a connection that has been idle for 30 s.
 MAX_IDLE_SECONDS = 20.0
 
 MIN_BACKOFF_SECONDS = 0.002
@@ -39,6 +40,8 @@ SINGLE_COPY_REASONS = (*TRANSIENT_REASONS, "disk_full", "memory_full")
 
 # A node gives these before it handles the request, for its own roles, host name or credentials.
 NODE_REASONS = ("not_found", "foreign_origin", "permission_denied")
+
+PROXY_SIZE_REFUSAL = {"error": "body_too_large", "outcome": "not_applied", "message": "a proxy limits the request size"}
 
 
 class Deadline:
@@ -98,7 +101,9 @@ class Gateway:
 
     def post_request(self, operation: str, body: Json, timeout_seconds: float, deadline: Deadline) -> Json:
         """timeout_seconds limits each silence, and the gateway's own work. deadline limits the whole request."""
-        options = {"timeoutMillis": max(1, int(timeout_seconds * 1000))}
+        options = {**body.get("options", {}), "timeoutMillis": max(1, int(timeout_seconds * 1000))}
+        if "retryToken" in options:
+            options["remainingMillis"] = int(min(max(0.0, deadline.end_time - time.monotonic()) * 1000, MAX_MILLIS))
         request_bytes = json.dumps({**body, "options": options}, separators=(",", ":")).encode()
         headers = {"Content-Type": "application/json", "Content-Length": str(len(request_bytes))}
         connection = self._take_connection(timeout_seconds)
@@ -118,7 +123,9 @@ class Gateway:
                     reply_bytes += chunk
                     if response.length != 0:
                         deadline.limit_socket_timeout(connection_socket, timeout_seconds)
-            reply: Json = json.loads(reply_bytes)
+            # A proxy's refusal is no JSON.
+            is_proxy_refusal = response.status == 413 and not reply_bytes.startswith(b'{"error"')
+            reply: Json = PROXY_SIZE_REFUSAL if is_proxy_refusal else json.loads(reply_bytes)
         except (OSError, http.client.HTTPException, ValueError) as error:
             connection.close()
             # After a restart of the gateway's host, the idle connections would each fail in turn.
@@ -130,8 +137,7 @@ class Gateway:
             return reply
         if isinstance(reply, dict) and reply.get("outcome") == "not_applied":
             key = decode_key(reply["key"]) if "key" in reply else None
-            versions = [int(condition["version"]) for condition in reply.get("failedConditions", ())]
-            raise NotAppliedError(reply["error"], reply["message"], key, versions)
+            raise NotAppliedError(reply["error"], reply["message"], key, reply.get("retry"))
         is_forgotten = isinstance(reply, dict) and reply.get("forgotten") is True
         raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}", None, is_forgotten)
 

@@ -1,19 +1,20 @@
 """The read requests, for calls inside and outside of a transaction."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from ._gateways import Deadline, Gateways
 from ._values import Json, Key, Record, decode_record, encode_bytes, encode_key
 
 MAX_PAGE_SIZE = 1000
 
+# Takes an operation and its body, and returns the reply.
+ReadSender = Callable[[str, Json], Json]
 
-def read_records(gateways: Gateways, keys: Sequence[Key], deadline: Deadline) -> tuple[list[Record | None], int]:
-    """Returns the records and the position of their snapshot, which is 0 without keys."""
+
+def read_records(send_read: ReadSender, keys: Sequence[Key]) -> list[Record | None]:
     if not keys:
-        return [], 0
-    reply = gateways.send_request("read", {"keys": [encode_key(key) for key in keys]}, deadline)
-    return [decode_record(record) if "value" in record else None for record in reply["records"]], int(reply["position"])
+        return []
+    reply = send_read("read", {"keys": [encode_key(key) for key in keys]})
+    return [decode_record(record) if "value" in record else None for record in reply["records"]]
 
 
 def encode_range(prefix: Key) -> Json:
@@ -40,18 +41,13 @@ def check_limit(limit: int | None) -> None:
         raise ValueError(f"limit={limit} is not positive")
 
 
-def scan_records(
-    gateways: Gateways, prefix: Key, limit: int | None, deadline: Deadline
-) -> tuple[list[Record], list[int]]:
-    """Returns the records and the positions of their pages."""
+def scan_records(send_read: ReadSender, prefix: Key, limit: int | None) -> list[Record]:
     check_limit(limit)
     records: list[Record] = []
-    positions = []
     request: Json | None = encode_range(prefix)
     while request is not None and len(records) != limit:
         page_size = MAX_PAGE_SIZE if limit is None else min(MAX_PAGE_SIZE, limit - len(records))
-        page = gateways.send_request("scan", {**request, "limit": page_size}, deadline)
+        page = send_read("scan", {**request, "limit": page_size})
         records += map(decode_record, page["records"])
-        positions.append(int(page["position"]))
         request = page.get("next")
-    return records, positions
+    return records

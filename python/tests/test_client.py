@@ -1,6 +1,8 @@
 """Tests against a running cluster, whose gateway is at the environment variable SEALSTORE_URL."""
 
 import asyncio
+import base64
+import contextlib
 import http.server
 import itertools
 import json
@@ -23,7 +25,7 @@ from sealstore._gateways import Deadline
 
 URL = os.environ["SEALSTORE_URL"]
 TIMEOUT_SECONDS = 120
-WRITE_PATHS = ("/v1/commit", "/v1/outcome", "/v1/delete-range", "/v1/delete-idempotency-keys")
+WRITE_PATHS = ("/v1/commit", "/v1/rollback", "/v1/outcome", "/v1/delete-range", "/v1/delete-idempotency-keys")
 FORGOTTEN_REPLY = (504, b'{"error": "outcome_unknown", "outcome": "unknown", "forgotten": true}')
 
 
@@ -52,6 +54,15 @@ class FaultHandler(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, *arguments):
         pass
+
+
+def compute_crc32c(data):
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
+    return checksum ^ 0xFFFFFFFF
 
 
 def drop_reply(forward):
@@ -118,7 +129,6 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((record.expiry_time, absent_record, seat.value), (expiry_time, None, b""))
         self.assertAlmostEqual(seat.expiry_time.timestamp(), time.time() + 3600, delta=TIMEOUT_SECONDS)
 
-    @unittest.expectedFailure  # python-get-all-mixes-snapshots
     def test_reads_one_snapshot_after_earlier_read_of_one_key(self):
         def read_around_other_commit(transaction):
             if transaction.get(self.seat) is None:
@@ -164,42 +174,60 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(self.client.run_transaction(scan_first_record).value, b"a")
 
-    def test_passes_on_exception_only_of_current_reads(self):
-        def raise_value(tx):
-            value = tx.get(self.seat)
-            if value is None:
-                self.put_value(self.seat, "current")
-            tx.get(self.counter)
-            tx.put(self.counter, "discarded")
-            raise KeyError(value)
+    def read_around_transfer(self, tx):
+        """Returns the values of two keys. Between the two reads, another transaction moves their one record."""
+        source, target = self.create_key("source"), self.create_key("target")
+        self.client.run_transaction(lambda other: (other.put(source, "80"), other.delete(target)))
+        source_value = tx.get(source)
+        self.client.run_transaction(lambda other: (other.delete(source), other.put(target, "80")))
+        return source_value, tx.get(target)
 
-        with self.assertRaisesRegex(KeyError, "current"):
-            self.client.run_transaction(raise_value)
+    def test_passes_on_exception_of_one_snapshot_without_its_writes(self):
+        def raise_values(tx):
+            tx.put(self.counter, "discarded")
+            raise KeyError(self.read_around_transfer(tx))
+
+        with self.assertRaises(KeyError) as failure:
+            self.client.run_transaction(raise_values)
+        self.assertEqual(failure.exception.args, ((b"80", None),))
         self.assertEqual(self.client.get_records([self.counter]), [None])
 
-    def test_validates_last_read_of_function_without_writes(self):
-        def read_outdated_value(tx):
-            tx.get(self.counter)
-            value = tx.get(self.seat)
-            if value is None:
-                self.put_value(self.seat, "current")
-            return value
+    def test_returns_one_current_snapshot_from_function_without_writes(self):
+        self.assertEqual(self.client.run_transaction(self.read_around_transfer).value, (b"80", None))
 
-        self.assertEqual(self.client.run_transaction(read_outdated_value).value, b"current")
+    def test_passes_on_any_type_of_exception_from_one_snapshot(self):
+        for error in (NotAppliedError("conflict", ""), OutcomeUnknownError(), SystemExit()):
 
-    def test_validates_reads_before_any_type_of_exception(self):
-        for error in (NotAppliedError("unbalanced", ""), OutcomeUnknownError(), SystemExit()):
-            self.delete_record(self.seat)
+            def raise_after_reads(tx):
+                self.assertEqual(self.read_around_transfer(tx), (b"80", None))
+                raise error
 
-            def raise_after_outdated_read(tx):
-                value = tx.get(self.seat)
-                if value is None:
-                    self.put_value(self.seat, "current")
-                    tx.get(self.counter)
-                    raise error
-                return value
+            self.assertRaises(type(error), self.client.run_transaction, raise_after_reads)
 
-            self.assertEqual(self.client.run_transaction(raise_after_outdated_read).value, b"current")
+    def test_commits_nothing_on_hold_that_expires_after_its_read(self):
+        reads = (lambda tx: tx.get(self.seat), lambda tx: tx.scan("python-test", self.partition))
+        for read_hold in reads:
+
+            def buy_held_seat(tx):
+                observed_holds.append(bool(read_hold(tx)))
+                if observed_holds[-1]:
+                    while self.client.get_records([self.seat]) != [None]:
+                        time.sleep(0.05)
+                    tx.add_to_counter(self.counter, 1)
+
+            observed_holds = []
+            while True not in observed_holds:
+                self.client.run_transaction(lambda tx: tx.put(self.seat, "held", timedelta(milliseconds=500)))
+                self.client.run_transaction(buy_held_seat)
+            self.assertEqual(self.client.get_counter(self.counter), 0)
+
+    def test_scans_table_at_one_snapshot(self):
+        keys = [Key(self.partition, str(index)) for index in range(60)]
+        self.client.run_transaction(lambda tx: [tx.put(key, bytes(100_000)) for key in keys])
+        records = self.client.scan_table(self.partition)
+        first_record = next(records)
+        self.client.run_transaction(lambda tx: [tx.delete(key) for key in keys])
+        self.assertCountEqual([record.key for record in (first_record, *records)], keys)
 
     def test_passes_on_interruption_despite_outdated_read(self):
         def read_until_interruption(tx):
@@ -217,15 +245,7 @@ class ClientTest(unittest.TestCase):
             self.delete_record(self.seat)
             self.assertRaises(error_type, self.client.run_transaction, read_until_interruption)
 
-    def test_validates_reads_before_it_reports_invalid_write(self):
-        def put_value_of_read_size(tx):
-            is_outdated = tx.get(self.seat) is None
-            if is_outdated:
-                self.put_value(self.seat, "current")
-            tx.get(self.counter)
-            tx.put(self.counter, bytes(1_100_000 if is_outdated else 1))
-
-        self.client.run_transaction(put_value_of_read_size)
+    def test_reports_invalid_write(self):
         with self.assertRaisesRegex(NotAppliedError, "invalid_request"):
             self.put_value(self.counter, bytes(1_100_000))
 
@@ -252,54 +272,22 @@ class ClientTest(unittest.TestCase):
         for start in range(0, key_count, 1000):
             tx.get_all([self.create_key(f"{index:0{sort_key_size}}") for index in range(start, start + 1000)])
 
-    def test_validates_more_reads_than_commit_allows(self):
-        def read_outdated_value(tx):
+    def test_reads_more_keys_than_commit_allows_at_one_snapshot(self):
+        def read_many_keys(tx):
+            values = self.read_around_transfer(tx)
             self.read_absent_keys(tx, 21_000)
-            value = tx.get(self.seat)
-            if concurrent_values:
-                self.put_value(self.seat, concurrent_values.pop(0))
-            return value
+            return values
 
         for key in (None, IdempotencyKey(self.partition)):
-            self.delete_record(self.seat)
-            concurrent_values = ["held", "sold"]
-            # The last attempt follows a reservation, which has the limits of a commit too.
-            with mock.patch("sealstore._contention.STARVATION_LOSS_COUNT", 2):
-                self.assertEqual(self.client.run_transaction(read_outdated_value, idempotency_key=key).value, b"sold")
+            self.assertEqual(self.client.run_transaction(read_many_keys, idempotency_key=key).value, (b"80", None))
         self.client.run_transaction(lambda tx: tx.delete(self.seat), idempotency_key=key)
-        self.assertTrue(self.client.run_transaction(read_outdated_value, idempotency_key=key).is_duplicate)
+        self.assertTrue(self.client.run_transaction(read_many_keys, idempotency_key=key).is_duplicate)
         with self.assertRaisesRegex(NotAppliedError, "invalid_request"):
-            self.client.run_transaction(lambda tx: (read_outdated_value(tx), tx.put(self.seat, "")))
+            self.client.run_transaction(lambda tx: (read_many_keys(tx), tx.put(self.seat, "")))
 
-    def test_validates_larger_reads_than_request_allows(self):
+    def test_reads_larger_keys_than_request_allows(self):
         self.client.run_transaction(lambda tx: self.read_absent_keys(tx, 12_000, sort_key_size=1024))
 
-    def test_detects_record_that_is_absent_only_while_its_page_is_validated(self):
-        def move_record(source, target):
-            self.client.run_transaction(lambda tx: (tx.delete(source), tx.put(target, "sold")))
-
-        def read_both_keys(tx):
-            is_first_attempt = next(attempt_indices) == 0
-            first_value = tx.get(first_key)
-            self.read_absent_keys(tx, 21_000)
-            if is_first_attempt:
-                move_record(last_key, first_key)
-            last_value = tx.get(last_key)
-            if is_first_attempt:
-                move_record(first_key, last_key)
-            return {first_value, last_value}
-
-        def move_record_after_page(forward):
-            reply = forward()
-            move_record(last_key, first_key)
-            return reply
-
-        first_key, last_key, attempt_indices = self.create_key("first"), self.create_key("last"), itertools.count()
-        self.put_value(last_key, "sold")
-        client = self.connect_with_faults([move_record_after_page])
-        self.assertEqual(client.run_transaction(read_both_keys).value, {None, b"sold"})
-
-    @unittest.expectedFailure  # python-read-only-scan-refused
     def test_scans_several_pages_with_read_only_access(self):
         self.fill_partition(1001)
         client = self.connect_with_faults(itertools.repeat(lambda _: create_refusal(403, "permission_denied")))
@@ -374,12 +362,12 @@ class ClientTest(unittest.TestCase):
         delayed_commits = []
 
         def deliver_before_cancellation(forward):
-            self.delete_record(self.seat)
-            self.assertEqual(delayed_commits[0]()[0], 200)
+            statuses.append(delayed_commits[0]()[0])
             return forward()
 
-        client = self.connect_with_faults([self.delay_commit_behind_conflict(delayed_commits), deliver_before_cancellation])
+        client, statuses = self.connect_with_faults([delayed_commits.append, deliver_before_cancellation]), []
         self.assertTrue(client.run_transaction(self.sell_seat).value)
+        self.assertEqual(statuses, [200])
         self.assertEqual(self.client.get_counter(self.counter), 1)
 
     def test_cancels_delayed_commit_with_key_before_it_reports_no_effect(self):
@@ -455,6 +443,13 @@ class ClientTest(unittest.TestCase):
         self.delete_record(self.seat)
         delayed_commits[0]()
         self.assertEqual(self.client.get_counter(self.counter), 0)
+
+    def test_cancels_commit_with_current_reads_before_repeat_without_writes(self):
+        for is_same_client in (False, True):
+            delayed_commits, key = [], IdempotencyKey(f"{self.partition}/{is_same_client}")
+            client, _ = self.sell_seat_with_unknown_outcome(delayed_commits.append, key)
+            result = (client if is_same_client else self.client).run_transaction(lambda tx: "refused", idempotency_key=key)
+            self.assertEqual((result.value, delayed_commits[0]()[0]), ("refused", 409))
 
     def test_resolves_unknown_outcome_in_another_client(self):
         delayed_commits = []
@@ -561,7 +556,6 @@ class ClientTest(unittest.TestCase):
     def test_rejects_malformed_transaction_id(self):
         self.assertRaises(ValueError, self.client.resolve_outcome, "malformed")
 
-    @unittest.expectedFailure  # python-non-string-id-stays-unknown
     def test_rejects_transaction_id_that_is_no_string(self):
         self.assertRaises(ValueError, self.client.resolve_outcome, None)
 
@@ -702,32 +696,30 @@ class ClientTest(unittest.TestCase):
         with mock.patch("time.monotonic", side_effect=lambda: read_clock() + 7200):
             self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).value)
 
-    def test_repeats_attempt_whose_reads_may_be_of_former_log(self):
+    def test_repeats_attempt_whose_reads_are_of_former_log(self):
         def forward_from_former_log(path, body, forward=forward_request):
-            status, reply = forward(path, body)
-            if path == "/v1/position" and not runs_with_reads:
-                reply = json.dumps(json.loads(reply) | {"logId": "1"}).encode()
-            return status, reply
+            status, reply_bytes = forward(path, body)
+            reply = json.loads(reply_bytes)
+            if "retryToken" in reply and len(runs) == 1:
+                # A token is the CRC-32C of its format and fields, and the fields, which start with the log id.
+                fields = (1).to_bytes(8, "big") + base64.urlsafe_b64decode(reply["retryToken"] + "==")[12:]
+                checksum = compute_crc32c(b"\1" + fields).to_bytes(4, "big")
+                reply["retryToken"] = base64.urlsafe_b64encode(checksum + fields).decode()
+            return status, json.dumps(reply).encode()
 
-        def read_twice(tx):
-            tx.get(self.counter)
-            tx.scan("python-test", self.partition)
-            runs_with_reads.append(tx)
+        def ignore_failed_read(tx):
+            with contextlib.suppress(NotAppliedError):
+                tx.get(self.seat)
 
-        for has_writes in (False, True):
-            runs_with_reads = []
-            with self.subTest(has_writes), mock.patch(f"{__name__}.forward_request", forward_from_former_log):
-                client = self.connect_with_faults([])
-                for expected_run_count in (2, 3):
-                    client.run_transaction(lambda tx: (read_twice(tx), has_writes and tx.put(self.seat, "sold")))
-                    self.assertEqual(len(runs_with_reads), expected_run_count)
+        for last_step in (lambda tx: tx.scan("python-test", self.partition), ignore_failed_read, lambda tx: tx.put(self.seat, "")):
+            runs = []
+            with mock.patch(f"{__name__}.forward_request", forward_from_former_log):
+                self.connect_with_faults([]).run_transaction(lambda tx: (runs.append(tx), tx.get(self.counter), last_step(tx)))
+            self.assertEqual(len(runs), 2)
 
-    def test_validates_function_without_reads_although_its_placeholder_key_has_record(self):
-        self.put_value(self.seat, "sold")
-        key = IdempotencyKey(self.partition)
-        with mock.patch("sealstore._client.ABSENT_KEY", self.seat):
-            self.assertEqual(self.client.run_transaction(lambda tx: 7, idempotency_key=key).value, 7)
-        self.assertEqual(self.client.get_records([self.seat])[0].value, b"sold")
+    def test_reports_size_limit_of_proxy(self):
+        client = self.connect_with_faults([lambda _: (413, b"<html>413 Request Entity Too Large</html>")])
+        self.assertRaisesRegex(NotAppliedError, "body_too_large.*proxy", client.run_transaction, self.sell_seat)
 
     def test_trusts_absent_key_of_other_log_only_after_restore(self):
         def forward_to_new_log(path, body, forward=forward_request):

@@ -90,58 +90,33 @@ class ContentionTest(unittest.TestCase):
 
         self.assertEqual(self.client.get_counter(self.hot_key), 1)
 
-    def test_validates_slow_reads_and_ends_their_turn(self):
-        def read_twice(tx):
-            tx.get(self.hot_key)
-            time.sleep(FUNCTION_SECONDS)
-            return tx.get(Key("python-test", self.partition, "other"))
-
-        gateways = self.client._gateways
-        with mock.patch.object(gateways, "send_once", wraps=gateways.send_once) as send_once:
-            self.run_beside_writers(read_twice)
-
-        requests = [call.args[:2] for call in send_once.call_args_list]
-        read_only_ids = {body["reservationId"] for name, body in requests if name == "reserve" and not body["keys"]}
-        released_ids = {body["reservationId"] for name, body in requests if name == "unreserve"}
-        self.assertEqual(bool(released_ids), bool(read_only_ids))
-        self.assertLessEqual(released_ids, read_only_ids)
-
-    def test_validates_hot_key_after_more_reads_than_commit_allows(self):
+    def test_runs_slow_reads_once_beside_writers(self):
         def read_keys(tx):
+            runs.append(tx.get(self.hot_key))
             for start in range(0, 21_000, 1000):
                 tx.get_all([Key("python-report", self.partition, str(index)) for index in range(start, start + 1000)])
-            tx.get(self.hot_key)
+            return tx.scan("python-test", self.partition).get(self.hot_key)
 
-        with mock.patch("sealstore._contention.STARVATION_LOSS_COUNT", 1):
-            self.run_beside_writers(read_keys, IdempotencyKey(self.partition))
+        for key in (None, IdempotencyKey(self.partition)):
+            runs = []
+            result, _ = self.run_beside_writers(read_keys, key)
+            self.assertEqual(runs, [result.value])
 
-    def test_ends_turn_before_fence_of_its_idempotency_key(self):
-        def read_key(tx):
+    def test_ends_turn_of_attempt_without_writes(self):
+        def lose_until_turn(tx):
             tx.get(self.hot_key)
-            if not any(call.args[0] == "reserve" for call in send_once.call_args_list):
+            if not any(call.args[0] == "retry" for call in send_once.call_args_list):
                 self.client.run_transaction(self.increment_value)
+                tx.delete(self.hot_key)
 
         gateways = self.client._gateways
-        with mock.patch.object(gateways, "send_once", wraps=gateways.send_once) as send_once:
-            with mock.patch("sealstore._contention.STARVATION_LOSS_COUNT", 1):
-                self.client.run_transaction(read_key, idempotency_key=IdempotencyKey(self.partition))
+        for key in (None, IdempotencyKey(self.partition)):
+            with mock.patch.object(gateways, "send_once", wraps=gateways.send_once) as send_once:
+                self.client.run_transaction(lose_until_turn, idempotency_key=key)
 
-        bodies_by_operation = dict(call.args[:2] for call in send_once.call_args_list)
-        self.assertEqual(bodies_by_operation["commit"].get("reservationId"), bodies_by_operation["reserve"]["reservationId"])
-
-    def test_reserves_turn_in_queue_that_outlasts_one_request(self):
-        gateways = self.client._gateways
-        send_once = gateways.send_once
-
-        def refuse_without_turn(operation, body, *arguments):
-            if operation == "commit" and "reservationId" not in body:
-                raise NotAppliedError("overloaded", "the queue is too long", self.hot_key)
-            return send_once(operation, body, *arguments)
-
-        with mock.patch.object(gateways, "send_once", refuse_without_turn):
-            self.client.run_transaction(lambda tx: tx.put(self.hot_key, "closed"), timeout_seconds=2)
-
-        self.assertEqual(self.client.get_records([self.hot_key])[0].value, b"closed")
+            operation, body = send_once.call_args.args[:2]
+            self.assertEqual(operation, "rollback")
+            self.assertIsNotNone(body["options"]["retryToken"])
 
     def test_refuses_invalid_reservation(self):
         for body in ({}, {"reservationId": "0"}, {"reservationId": "1", "attemptMillis": -1}):

@@ -45,6 +45,14 @@ public final class Precondition {
     return new Precondition(Condition.ofPrefix(key, prefix.clone()));
   }
 
+  /**
+   * The record at {@code key} has not been put or deleted, and has not expired, after {@code
+   * position}. An absent record needs that snapshot, like {@link #ofUnchangedRange}.
+   */
+  public static Precondition ofUnchangedKey(Key key, Position position) {
+    return new Precondition(Condition.ofUnchangedKey(key, position.value()));
+  }
+
   /** The range of {@code query} has no record. Its limit and order are irrelevant. */
   public static Precondition ofEmptyRange(ScanQuery query) {
     return new Precondition(Condition.ofEmptyRange(query.getPartition(), getRange(query)));

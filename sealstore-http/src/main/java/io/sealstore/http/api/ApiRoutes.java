@@ -7,7 +7,10 @@ import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.PositionRequest;
 import io.sealstore.http.api.Bodies.ReadRequest;
 import io.sealstore.http.api.Bodies.ReserveRequest;
+import io.sealstore.http.api.Bodies.RetryRequest;
+import io.sealstore.http.api.Bodies.RollbackRequest;
 import io.sealstore.http.api.Bodies.ScanRequest;
+import io.sealstore.http.api.Bodies.TableScanRequest;
 import io.sealstore.http.api.Bodies.TransactionIdRequest;
 import io.sealstore.http.api.Bodies.UnreserveRequest;
 import io.sealstore.http.server.Response;
@@ -36,6 +39,7 @@ public final class ApiRoutes {
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
         Route.ofPost("/v1/scan", Access.READ_ONLY, ScanRequest.class, reads::scanPartition),
         Route.ofPost("/v1/scan-counters", Access.READ_ONLY, ScanRequest.class, reads::scanCounters),
+        Route.ofPost("/v1/scan-table", Access.READ_ONLY, TableScanRequest.class, reads::scanTable),
         Route.ofPost("/v1/position", Access.READ_ONLY, PositionRequest.class, reads::fetchPosition),
         Route.ofPost(
             "/v1/transaction-id",
@@ -43,6 +47,9 @@ public final class ApiRoutes {
             TransactionIdRequest.class,
             commits::createTransactionId),
         Route.ofPost("/v1/commit", Access.READ_WRITE, CommitRequest.class, commits::commitWrites),
+        Route.ofPost(
+            "/v1/rollback", Access.READ_WRITE, RollbackRequest.class, commits::rollBackTransaction),
+        Route.ofPost("/v1/retry", Access.READ_WRITE, RetryRequest.class, reservations::awaitRetry),
         Route.ofPost(
             "/v1/reserve", Access.READ_WRITE, ReserveRequest.class, reservations::pollTurn),
         Route.ofPost(

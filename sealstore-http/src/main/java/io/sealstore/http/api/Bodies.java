@@ -26,7 +26,11 @@ interface Bodies {
 
   record CounterValue(Key key, long value) {}
 
-  record ReadResponse(long position, List<StoredRecord> records, List<CounterValue> counters) {}
+  record ReadResponse(
+      long position,
+      List<StoredRecord> records,
+      List<CounterValue> counters,
+      @Nullable String retryToken) {}
 
   record ScanRequest(
       @Required String table,
@@ -41,10 +45,23 @@ interface Bodies {
       @Nullable String idempotencyKey,
       @Nullable Options options) {}
 
-  record ScanResponse(long position, List<StoredRecord> records, @Nullable ScanRequest next) {}
+  record ScanResponse(
+      long position,
+      List<StoredRecord> records,
+      @Nullable ScanRequest next,
+      @Nullable String retryToken) {}
+
+  record TableScanRequest(
+      @Required String table, @Nullable String cursor, @Nullable Options options) {}
+
+  record TableScanResponse(
+      long position, long logId, List<StoredRecord> records, @Nullable TableScanRequest next) {}
 
   record CounterScanResponse(
-      long position, List<CounterValue> counters, @Nullable ScanRequest next) {}
+      long position,
+      List<CounterValue> counters,
+      @Nullable ScanRequest next,
+      @Nullable String retryToken) {}
 
   /** Has a key or a range, and one requirement on it. */
   record Condition(
@@ -72,8 +89,12 @@ interface Bodies {
   record Addition(
       @Required Key key, @Required Long delta, @Nullable Long minimum, @Nullable Long maximum) {}
 
+  /** What an attempt has read at {@code position}. */
+  record ReadSet(@Required Long position, @Nullable List<Key> keys, @Nullable List<Range> ranges) {}
+
   record CommitRequest(
       @Nullable List<Condition> conditions,
+      @Nullable ReadSet readSet,
       @Nullable List<Put> puts,
       @Nullable List<Key> deletes,
       @Nullable List<Addition> additions,
@@ -84,9 +105,28 @@ interface Bodies {
       byte @Nullable [] storedResult,
       @Nullable String transactionId,
       @Nullable Long reservationId,
-      @Nullable Options options) {}
+      @Nullable Options options)
+      implements IdempotencyFields {}
 
   record CommitResponse(long position, boolean duplicate, byte @Nullable [] storedResult) {}
+
+  record RollbackRequest(
+      @Nullable String idempotencyKey,
+      @Nullable Long idempotencyLifetimeMillis,
+      byte @Nullable [] idempotencyFingerprint,
+      @Nullable Boolean omitFingerprint,
+      @Nullable Options options)
+      implements IdempotencyFields {}
+
+  record RollbackResponse(
+      boolean duplicate, @Nullable Long position, byte @Nullable [] storedResult) {}
+
+  record RetryRequest(
+      @Nullable ReadSet readSet,
+      @Nullable List<Key> keys,
+      @Nullable List<Key> counters,
+      @Nullable String idempotencyKey,
+      @Required Options options) {}
 
   record ReserveRequest(
       @Required Long reservationId,
@@ -135,17 +175,29 @@ interface Bodies {
       List<Key> expired,
       List<CounterValue> counters) {}
 
-  /** The settings that any request can have. */
+  /** The settings of a request. */
   record Options(
       @Nullable Integer timeoutMillis,
       @Nullable String priority,
       @Nullable Boolean stale,
       @Nullable Boolean barrier,
-      @Nullable Long minimumPosition) {
+      @Nullable Long minimumPosition,
+      @Nullable Long atPosition,
+      @Nullable Integer remainingMillis,
+      @Nullable String retryToken) {
     /** A request holds its connection and its memory for this long. */
     private static final int MAX_TIMEOUT_MILLIS = 60_000;
 
+    /** Converts the options of a request that reads no records. */
     static TransactionOptions toTransactionOptions(@Nullable Options options) {
+      if (options != null && options.atPosition != null) {
+        throw new IllegalArgumentException(
+            "options.atPosition is valid only for a read or a scan; a commit has readSet.position");
+      }
+      return toReadOptions(options);
+    }
+
+    static TransactionOptions toReadOptions(@Nullable Options options) {
       TransactionOptions result = TransactionOptions.DEFAULT;
       if (options == null) {
         return result;

@@ -7,19 +7,18 @@ import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
-import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
+import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.http.api.Bodies.Addition;
 import io.sealstore.http.api.Bodies.CommitRequest;
 import io.sealstore.http.api.Bodies.CommitResponse;
-import io.sealstore.http.api.Bodies.Condition;
 import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
 import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysResponse;
 import io.sealstore.http.api.Bodies.DeleteRangeResponse;
@@ -27,25 +26,25 @@ import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.OutcomeResponse;
 import io.sealstore.http.api.Bodies.Put;
+import io.sealstore.http.api.Bodies.RollbackRequest;
+import io.sealstore.http.api.Bodies.RollbackResponse;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.api.Bodies.TransactionIdRequest;
 import io.sealstore.http.api.Bodies.TransactionIdResponse;
 import io.sealstore.http.server.HttpFailure;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.transaction.Contention;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits conditional transactions and deletions, and looks up outcomes. */
@@ -64,32 +63,15 @@ final class CommitHandler {
   }
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
-    TransactionOptions options = createOptions(request.options());
-    List<Precondition> preconditions = createPreconditions(request.conditions());
-    Consumer<WriteOperations> writer = createWriter(request);
-    if (request.idempotencyKey() != null) {
-      options = options.withIdempotencyKey(createIdempotencyKey(request.idempotencyKey(), request));
-    } else if (request.idempotencyLifetimeMillis() != null
-        || request.idempotencyFingerprint() != null
-        || request.omitFingerprint() != null
-        || request.storedResult() != null) {
-      throw new IllegalArgumentException(
-          "idempotencyLifetimeMillis, idempotencyFingerprint, omitFingerprint and storedResult"
-              + " need an idempotencyKey");
+    TransactionOptions options = request.addKeyTo(createOptions(request.options()));
+    if (request.storedResult() != null && request.idempotencyKey() == null) {
+      throw new IllegalArgumentException("storedResult needs an idempotencyKey");
     }
-    String transactionId = request.transactionId();
-    CompletionStage<TransactionResult<@Nullable Void>> commit;
-    if (request.reservationId() != null) {
-      commit =
-          client
-              .get()
-              .getReservation(request.reservationId())
-              .commitConditionally(options, transactionId, preconditions, writer);
-    } else if (transactionId != null) {
-      commit = client.get().commitConditionally(options, transactionId, preconditions, writer);
-    } else {
-      commit = client.get().commitConditionally(options, preconditions, writer);
-    }
+    RetryState state = RetryState.parseOptions(request.options());
+    CompletionStage<TransactionResult<@Nullable Void>> commit =
+        request.readSet() == null && state == null
+            ? commitConditionally(request, options)
+            : commitAttempt(request, options, state);
     return createResponse(
         commit,
         result ->
@@ -97,6 +79,72 @@ final class CommitHandler {
                 result.position().value(),
                 result.isDuplicate(),
                 result.storedResult().orElse(null)));
+  }
+
+  /** Ends a transaction that writes nothing: its turn, and its idempotency key. */
+  CompletionStage<RollbackResponse> rollBackTransaction(RollbackRequest request) {
+    TransactionOptions options = request.addKeyTo(createOptions(request.options()));
+    RetryState state = RetryState.parseOptions(request.options());
+    // The turn has reserved the idempotency key too, so it ends first.
+    CompletionStage<?> release =
+        state != null && state.hasReservation()
+            ? client.get().getReservation(state.getReservationId()).releaseTurn()
+            : CompletableFuture.completedStage(true);
+    var withoutDuplicate = new RollbackResponse(/* duplicate= */ false, null, null);
+    if (request.idempotencyKey() == null) {
+      return release.thenApply(_ -> withoutDuplicate);
+    }
+    return release
+        .thenCompose(
+            _ -> client.get().runTransaction(options, _ -> CompletableFuture.completedStage(true)))
+        .thenApply(result ->
+            result.isDuplicate()
+                ? new RollbackResponse(
+                    /* duplicate= */ true,
+                    result.position().value(),
+                    result.storedResult().orElse(null))
+                : withoutDuplicate);
+  }
+
+  private CompletionStage<TransactionResult<@Nullable Void>> commitAttempt(
+      CommitRequest request, TransactionOptions options, @Nullable RetryState state) {
+    if (request.conditions() != null || request.reservationId() != null) {
+      throw new IllegalArgumentException(
+          "conditions and reservationId cannot be combined with readSet or remainingMillis");
+    }
+    if (state != null && state.hasSnapshot() != (request.readSet() != null)) {
+      throw new IllegalArgumentException(
+          state.hasSnapshot()
+              ? "readSet is missing, but options.retryToken is that of a read"
+              : "readSet with options.remainingMillis needs the retryToken of its last read");
+    }
+    return LostAttempts.handleCommit(
+        SnapshotClient.of(client.get())
+            .commitAttempt(
+                options,
+                request.transactionId(),
+                state == null ? LogIds.NONE : state.getLogId(),
+                state == null ? Contention.NO_RESERVATION : state.getReservationId(),
+                Preconditions.convertReadSet(request.readSet()),
+                createWriter(request)),
+        state);
+  }
+
+  private CompletionStage<TransactionResult<@Nullable Void>> commitConditionally(
+      CommitRequest request, TransactionOptions options) {
+    List<Precondition> preconditions = Preconditions.convertConditions(request.conditions());
+    Long reservationId = request.reservationId();
+    Consumer<WriteOperations> writer = createWriter(request);
+    String transactionId = request.transactionId();
+    if (reservationId != null) {
+      return client
+          .get()
+          .getReservation(reservationId)
+          .commitConditionally(options, transactionId, preconditions, writer);
+    }
+    return transactionId == null
+        ? client.get().commitConditionally(options, preconditions, writer)
+        : client.get().commitConditionally(options, transactionId, preconditions, writer);
   }
 
   CompletionStage<DeleteRangeResponse> deleteRange(ScanRequest request) {
@@ -183,12 +231,6 @@ final class CommitHandler {
     });
   }
 
-  static List<Precondition> createPreconditions(@Nullable List<Condition> conditions) {
-    return requireNonNullElse(conditions, List.<Condition>of()).stream()
-        .map(CommitHandler::createPrecondition)
-        .toList();
-  }
-
   private static TransactionOptions createOptions(@Nullable Options requested) {
     TransactionOptions options = Options.toTransactionOptions(requested);
     if (options.readMode() == ReadMode.STALE) {
@@ -224,60 +266,6 @@ final class CommitHandler {
 
   private static Position createBound(@Nullable Long throughPosition) {
     return new Position(requireNonNullElse(throughPosition, Long.MAX_VALUE));
-  }
-
-  private static IdempotencyKey createIdempotencyKey(String name, CommitRequest request) {
-    IdempotencyKey key = IdempotencyKey.of(name);
-    if (request.idempotencyLifetimeMillis() != null) {
-      key = key.withLifetime(Duration.ofMillis(request.idempotencyLifetimeMillis()));
-    }
-    boolean omitsFingerprint = requireNonNullElse(request.omitFingerprint(), false);
-    if (request.idempotencyFingerprint() == null) {
-      return omitsFingerprint ? key.withoutFingerprint() : key;
-    }
-    if (omitsFingerprint) {
-      throw new IllegalArgumentException(
-          "omitFingerprint=true cannot be combined with idempotencyFingerprint");
-    }
-    return key.withFingerprint(request.idempotencyFingerprint());
-  }
-
-  private static Precondition createPrecondition(Condition condition) {
-    List<Precondition> candidates = new ArrayList<>(1);
-    Key key = condition.key();
-    if (key != null && condition.range() == null && condition.unchangedSince() == null) {
-      if (condition.version() != null) {
-        candidates.add(Precondition.ofVersion(key, condition.version()));
-      }
-      if (condition.value() != null) {
-        candidates.add(Precondition.ofValue(key, condition.value()));
-      }
-      if (condition.valuePrefix() != null) {
-        candidates.add(Precondition.ofPrefix(key, condition.valuePrefix()));
-      }
-      if (condition.exists() != null) {
-        candidates.add(
-            condition.exists() ? Precondition.ofPresence(key) : Precondition.ofAbsence(key));
-      }
-    } else if (condition.range() != null
-        && Stream.of(key, condition.version(), condition.value(), condition.valuePrefix())
-            .allMatch(Objects::isNull)
-        && !requireNonNullElse(condition.exists(), false)) {
-      ScanQuery query = ScanRequests.createQuery(condition.range());
-      if (condition.unchangedSince() != null) {
-        candidates.add(
-            Precondition.ofUnchangedRange(query, new Position(condition.unchangedSince())));
-      }
-      if (condition.exists() != null) {
-        candidates.add(Precondition.ofEmptyRange(query));
-      }
-    }
-    if (candidates.size() != 1) {
-      throw new IllegalArgumentException(
-          "a condition needs either key and one of version, value, valuePrefix and exists,"
-              + " or range and one of unchangedSince and exists=false");
-    }
-    return candidates.getFirst();
   }
 
   private static Consumer<WriteOperations> createWriter(CommitRequest request) {

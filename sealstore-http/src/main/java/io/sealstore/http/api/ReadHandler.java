@@ -6,7 +6,6 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ScanQuery;
-import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.http.api.Bodies.CounterScanResponse;
 import io.sealstore.http.api.Bodies.CounterValue;
@@ -18,6 +17,8 @@ import io.sealstore.http.api.Bodies.ReadResponse;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.api.Bodies.ScanResponse;
 import io.sealstore.http.api.Bodies.StoredRecord;
+import io.sealstore.http.api.Bodies.TableScanRequest;
+import io.sealstore.http.api.Bodies.TableScanResponse;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,9 +33,6 @@ final class ReadHandler {
   private static final int MAX_RECORD_COUNT = 1000;
   private static final int DEFAULT_SCAN_LIMIT = 100;
 
-  /** Fits into one reply of a reader, so no request holds records while it waits for more. */
-  private static final int MAX_READ_BYTES = 4_000_000;
-
   private record Values(List<StoredRecord> records, List<CounterValue> counters) {}
 
   private final Supplier<AsyncSealstoreClient> client;
@@ -47,45 +45,64 @@ final class ReadHandler {
     List<Key> keys = requireNonNullElse(request.keys(), List.of());
     List<Key> counters = requireNonNullElse(request.counters(), List.of());
     ScanRequests.checkCount("keyCount", keys.size() + counters.size(), MAX_RECORD_COUNT);
-    return client
-        .get()
-        .runReadOnly(
-            createOptions(request.options()),
-            tx ->
-                readCounters(tx, counters)
-                    .thenCompose(counterValues ->
-                        tx.getRecords(keys)
-                            .thenApply(
-                                records -> new Values(toRecords(keys, records), counterValues))))
+    var read = new SnapshotRead(client.get(), request.options());
+    return read.runFunction(tx ->
+            readCounters(tx, counters)
+                .thenCompose(counterValues ->
+                    tx.getRecords(keys)
+                        .thenApply(records -> new Values(toRecords(keys, records), counterValues))))
         .thenApply(result ->
             new ReadResponse(
-                result.position().value(), result.value().records(), result.value().counters()));
+                result.snapshot().position().value(),
+                result.value().records(),
+                result.value().counters(),
+                read.createRetryToken(result.snapshot(), result.value().records())));
   }
 
   CompletionStage<ScanResponse> scanPartition(ScanRequest request) {
     ScanQuery query = createQuery(request);
-    return client
-        .get()
-        .runReadOnly(createOptions(request.options()), tx -> tx.scan(query))
-        .thenApply(result ->
-            new ScanResponse(
-                result.position().value(),
-                result.value().records().stream().map(ReadHandler::toRecord).toList(),
-                ScanRequests.createNextRequest(request, result.value().nextQuery())));
+    var read = new SnapshotRead(client.get(), request.options());
+    return read.runFunction(tx -> tx.scan(query))
+        .thenApply(result -> {
+          List<StoredRecord> records =
+              result.value().records().stream().map(ReadHandler::toRecord).toList();
+          return new ScanResponse(
+              result.snapshot().position().value(),
+              records,
+              ScanRequests.createNextRequest(request, result.value().nextQuery()),
+              read.createRetryToken(result.snapshot(), records));
+        });
   }
 
   CompletionStage<CounterScanResponse> scanCounters(ScanRequest request) {
     ScanQuery query = createQuery(request);
-    return client
-        .get()
-        .runReadOnly(createOptions(request.options()), tx -> tx.scanCounters(query))
+    var read = new SnapshotRead(client.get(), request.options());
+    return read.runFunction(tx -> tx.scanCounters(query))
         .thenApply(result ->
             new CounterScanResponse(
-                result.position().value(),
+                result.snapshot().position().value(),
                 result.value().counters().stream()
                     .map(counter -> new CounterValue(counter.key(), counter.value()))
                     .toList(),
-                ScanRequests.createNextRequest(request, result.value().nextQuery())));
+                ScanRequests.createNextRequest(request, result.value().nextQuery()),
+                read.createRetryToken(result.snapshot(), List.of())));
+  }
+
+  CompletionStage<TableScanResponse> scanTable(TableScanRequest request) {
+    String table = request.table();
+    return new SnapshotRead(client.get(), request.options())
+        .readTablePage(table, request.cursor())
+        .thenApply(result ->
+            new TableScanResponse(
+                result.snapshot().position().value(),
+                result.snapshot().logId(),
+                result.value().records().stream().map(ReadHandler::toRecord).toList(),
+                result
+                    .value()
+                    .next()
+                    .map(cursor -> new TableScanToken(result.snapshot(), cursor).formatText(table))
+                    .map(cursor -> new TableScanRequest(table, cursor, request.options()))
+                    .orElse(null)));
   }
 
   CompletionStage<PositionResponse> fetchPosition(PositionRequest request) {
@@ -106,10 +123,6 @@ final class ReadHandler {
     rejectDeletionField("logId", request.logId());
     rejectDeletionField("idempotencyKey", request.idempotencyKey());
     return ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
-  }
-
-  private static TransactionOptions createOptions(@Nullable Options options) {
-    return Options.toTransactionOptions(options).withMaxReadBytes(MAX_READ_BYTES);
   }
 
   private static CompletableFuture<List<CounterValue>> readCounters(

@@ -3,6 +3,7 @@ package io.sealstore.http.api;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.http.api.Bodies.Range;
 import io.sealstore.http.api.Bodies.ScanRequest;
@@ -58,6 +59,14 @@ final class ScanRequests {
                 /* idempotencyKey= */ null,
                 previous.options()))
         .orElse(null);
+  }
+
+  static Position parsePosition(String name, long position) {
+    if (position <= 0) {
+      throw new IllegalArgumentException(
+          name + "=" + position + " is not the position of a response");
+    }
+    return new Position(position);
   }
 
   static void checkCount(String name, int count, int maxCount) {

@@ -32,7 +32,15 @@ public final class HttpFailure extends RuntimeException {
       @Nullable Key key,
       @Nullable List<FailedCondition> failedConditions,
       @Nullable String transactionId,
-      @Nullable Boolean forgotten) {}
+      @Nullable Boolean forgotten,
+      @Nullable Retry retry) {}
+
+  /**
+   * What a client does before the next attempt of its transaction.
+   *
+   * @param queued whether it must send {@code /v1/retry} first
+   */
+  public record Retry(String retryToken, boolean queued, int delayMillis) {}
 
   /** The JSON form of a {@link FailedPrecondition}. */
   public record FailedCondition(
@@ -63,8 +71,7 @@ public final class HttpFailure extends RuntimeException {
       List<FailedPrecondition> failures,
       @Nullable String transactionId,
       boolean isForgotten) {
-    super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
-    this.body =
+    this(
         new ErrorBody(
             code,
             code.isNotApplied() ? "not_applied" : "unknown",
@@ -72,7 +79,18 @@ public final class HttpFailure extends RuntimeException {
             key,
             failures.isEmpty() ? null : failures.stream().map(FailedCondition::of).toList(),
             transactionId,
-            isForgotten ? true : null);
+            isForgotten ? true : null,
+            /* retry= */ null));
+  }
+
+  private HttpFailure(ErrorBody body) {
+    super(body.message(), null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.body = body;
+  }
+
+  public static HttpFailure ofConflict(@Nullable Key key, String message) {
+    return new HttpFailure(
+        ErrorCode.CONFLICT, message, key, List.of(), null, /* isForgotten= */ false);
   }
 
   /** Returns the failure of a request of which a copy may have taken effect, and none still can. */
@@ -112,6 +130,19 @@ public final class HttpFailure extends RuntimeException {
       case IOException _ when !canWrite -> new HttpFailure(ErrorCode.UNAVAILABLE, message);
       default -> new HttpFailure(ErrorCode.INTERNAL_ERROR, "see the node's log");
     };
+  }
+
+  public HttpFailure withRetry(Retry retry) {
+    return new HttpFailure(
+        new ErrorBody(
+            body.error(),
+            body.outcome(),
+            body.message(),
+            body.key(),
+            body.failedConditions(),
+            body.transactionId(),
+            body.forgotten(),
+            retry));
   }
 
   public ErrorCode getCode() {

@@ -327,6 +327,7 @@ final class ConditionalCommit implements Commit.Listener {
   private boolean isOutdatedRead(Mismatch mismatch) {
     Condition condition = conditions.get(mismatch.index());
     return condition.kind() == Condition.Kind.UNCHANGED_RANGE
+        || condition.kind() == Condition.Kind.UNCHANGED_KEY
         || (condition.kind() == Condition.Kind.VERSION
             && condition.version() >= Position.pack(Layout.FIRST_OFFSET, 0));
   }

@@ -1,0 +1,31 @@
+"""The requests of one run of a transaction's function."""
+
+from ._errors import NotAppliedError
+from ._gateways import Deadline, Gateways
+from ._values import Json
+
+
+class Attempt:
+    """Keeps all reads at the snapshot of the first, and returns the gateway's last token with each request."""
+
+    def __init__(self, gateways: Gateways, deadline: Deadline, retry_token: str | None) -> None:
+        self._gateways = gateways
+        self._deadline = deadline
+        self._retry_token = retry_token
+        self.position: str | None = None
+        self.read_conflict: NotAppliedError | None = None
+
+    def encode_options(self) -> Json:
+        return {"options": {"retryToken": self._retry_token}}
+
+    def send_read(self, operation: str, body: Json) -> Json:
+        options = {"retryToken": self._retry_token, "atPosition": self.position}
+        try:
+            reply = self._gateways.send_request(operation, body | {"options": options}, self._deadline)
+        except NotAppliedError as error:
+            if error.retry is not None:
+                # The attempt is lost even if the function catches the error.
+                self.read_conflict = error
+            raise
+        self.position, self._retry_token = reply["position"], reply["retryToken"]
+        return reply

@@ -1,0 +1,77 @@
+package io.sealstore.client;
+
+import io.sealstore.Position;
+import io.sealstore.client.internal.transaction.SessionSnapshotClient;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one snapshot in several calls and commits on it, for a server whose own callers run the
+ * transactions. It has no state, so each call can use another client. Call it only on the event
+ * loop of its {@link ClientConnection}.
+ *
+ * <p>A snapshot that is discarded, in the future or of another log gives {@link
+ * NotAppliedException.Reason#SNAPSHOT_TOO_OLD}.
+ */
+public interface SnapshotClient {
+  /**
+   * A state of the store.
+   *
+   * @param logId its log, or 0 for the current one
+   * @param position stands for the end of its log entry
+   * @param passedMillis a read fails rather than return a record that expired over 1 s before this
+   */
+  record Snapshot(long logId, Position position, long passedMillis) {
+    /** Returns the state at {@code position}, with the records that have expired since. */
+    public static Snapshot ofHistory(long logId, Position position) {
+      return new Snapshot(logId, position, /* passedMillis= */ 1);
+    }
+  }
+
+  /** What a function has returned at {@code snapshot}. */
+  record Result<T>(T value, Snapshot snapshot) {}
+
+  /** Where a table scan continues in its snapshot. Its fields are internal. */
+  record TableCursor(int shard, int shardCount, byte[] resumeToken) {
+    /** The start of a table. */
+    public static final TableCursor START = new TableCursor(0, 0, new byte[0]);
+  }
+
+  /** Unordered records of a table. A page before the last can be empty. */
+  record TablePage(List<VersionedRecord> records, Optional<TableCursor> next) {}
+
+  /** Returns the instance that uses {@code client}. */
+  static SnapshotClient of(AsyncSealstoreClient client) {
+    return new SessionSnapshotClient(client);
+  }
+
+  /** Runs {@code function} at {@code snapshot}, or if that is null at a new one. */
+  <T> CompletableFuture<Result<T>> runReadOnly(
+      TransactionOptions options,
+      @Nullable Snapshot snapshot,
+      Function<AsyncReadTransaction, CompletionStage<T>> function);
+
+  /** Reads one page of {@code table} at {@code snapshot}, or if that is null at a new one. */
+  CompletableFuture<Result<TablePage>> readTablePage(
+      TransactionOptions options, @Nullable Snapshot snapshot, String table, TableCursor cursor);
+
+  /**
+   * Commits conditionally, where {@code reads} say that the reads of an attempt are unchanged.
+   * Another attempt can follow if they fail, so that stores no refusal for an idempotency key.
+   *
+   * @param readLogId the log of the attempt's snapshot, or 0 for the current one
+   * @param reservationId the turn that the commit ends, or 0
+   */
+  CompletableFuture<TransactionResult<@Nullable Void>> commitAttempt(
+      TransactionOptions options,
+      @Nullable String transactionId,
+      long readLogId,
+      long reservationId,
+      List<Precondition> reads,
+      Consumer<WriteOperations> writer);
+}

@@ -1,0 +1,78 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Position;
+import io.sealstore.client.SnapshotClient.Result;
+import io.sealstore.client.SnapshotClient.Snapshot;
+import io.sealstore.client.SnapshotClient.TableCursor;
+import io.sealstore.client.SnapshotClient.TablePage;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.transaction.Mutation;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads one page of a table scan that visits the shards in order. */
+final class TablePageRead extends SingleRequest<Result<TablePage>> {
+  private final SnapshotPolicy policy;
+  private final String table;
+  private final TableCursor cursor;
+
+  TablePageRead(
+      Session session,
+      TransactionOptions options,
+      SnapshotPolicy policy,
+      String table,
+      TableCursor cursor) {
+    super(session, options);
+    this.policy = policy;
+    this.table = table;
+    this.cursor = cursor;
+    policy.avoidValidation();
+    // The message checks the cursor. In the dispatcher, its exception would end the connection.
+    var unused = createMessage(/* requestId= */ 0);
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    return new TableScanRequest(
+        requestId,
+        priority,
+        policy.createSelector(),
+        table,
+        cursor.shard(),
+        cursor.shardCount(),
+        cursor.resumeToken(),
+        List.of(),
+        0);
+  }
+
+  @Override
+  protected void handleReply(ClientMessage message) {
+    var reply = (TableScanReply) message;
+    policy.acceptSnapshot(reply.snapshot());
+    List<VersionedRecord> records =
+        reply.rows().stream()
+            .map(row ->
+                new VersionedRecord(
+                    row.key(),
+                    row.value(),
+                    row.version(),
+                    Mutation.toExpiryTime(row.expiryMillis())))
+            .toList();
+    result.complete(
+        new Result<>(
+            new TablePage(records, findNextCursor(reply)),
+            Snapshot.ofHistory(session.environment.getLogId(), new Position(reply.snapshot()))));
+  }
+
+  private Optional<TableCursor> findNextCursor(TableScanReply reply) {
+    int shard = cursor.shard() + (reply.resumeToken().length == 0 ? 1 : 0);
+    int shardCount = cursor.shardCount() == 0 ? reply.shardCount() : cursor.shardCount();
+    return shard < shardCount
+        ? Optional.of(new TableCursor(shard, shardCount, reply.resumeToken()))
+        : Optional.empty();
+  }
+}

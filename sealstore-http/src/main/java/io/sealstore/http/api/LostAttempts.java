@@ -1,0 +1,48 @@
+package io.sealstore.http.api;
+
+import static java.util.concurrent.CompletableFuture.failedStage;
+
+import io.sealstore.Key;
+import io.sealstore.http.server.ErrorCode;
+import io.sealstore.http.server.HttpFailure;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a {@code retry} to the failures after which a client should run its function again. */
+final class LostAttempts {
+  private LostAttempts() {}
+
+  static <T> CompletionStage<T> handleRead(CompletionStage<T> read, @Nullable RetryState state) {
+    if (state == null) {
+      return read;
+    }
+    return read.exceptionallyCompose(error -> {
+      HttpFailure failure = HttpFailure.fromThrowable(error, /* canWrite= */ false);
+      return failedStage(
+          failure.getCode() == ErrorCode.CONFLICT
+              ? failure.withRetry(state.recordFailedRead())
+              : error);
+    });
+  }
+
+  /** The conditions of {@code commit} are a read set. */
+  static <T> CompletionStage<T> handleCommit(
+      CompletionStage<T> commit, @Nullable RetryState state) {
+    return commit.exceptionallyCompose(error -> failedStage(convertCommitFailure(error, state)));
+  }
+
+  private static Throwable convertCommitFailure(Throwable error, @Nullable RetryState state) {
+    HttpFailure failure = HttpFailure.fromThrowable(error, /* canWrite= */ true);
+    Key key = failure.toBody().key();
+    if (failure.getCode() == ErrorCode.CONDITION_FAILED) {
+      failure =
+          HttpFailure.ofConflict(
+              key, "a record of key=" + key + " was written or has expired after readSet.position");
+    }
+    boolean hasMetQueue = failure.getCode() == ErrorCode.OVERLOADED && key != null;
+    if (failure.getCode() != ErrorCode.CONFLICT && !hasMetQueue) {
+      return error;
+    }
+    return state == null ? failure : failure.withRetry(state.recordFailedCommit(key, hasMetQueue));
+  }
+}
