@@ -209,7 +209,7 @@ class HttpListenerTest {
     startListener(LONG_TIMEOUT);
 
     assertThat(exchangeText("OPTIONS /probe HTTP/1.0\r\n\r\n")).contains("200 OK");
-    assertThat(exchangeText("OPTIONS /text HTTP/1.0\r\n\r\n")).contains("405");
+    assertThat(exchangeText("OPTIONS /text HTTP/1.0\r\nHost: localhost\r\n\r\n")).contains("405");
   }
 
   @Test
