@@ -16,12 +16,6 @@
 hidden byte single_history;       /* no node of the current log uses a layout of the former one */
 hidden byte only_former_disk_exits;
 
-#ifdef WITH_EQUAL_IDS /* both logs were bootstrapped without an id, and no process has outlived that version */
-#define ID_OF(log) CURRENT
-#else
-#define ID_OF(log) (log)
-#endif
-
 #ifdef MUTANT_RULE_15_MESSAGE_WITHOUT_ID
 #define IS_DELIVERED(senderId, receiverId) true
 #else
@@ -36,7 +30,6 @@ bool hasFormerDirectory;
 bool areEntriesUnreadable, isStateUnreadable; /* read errors, which can end at any time */
 
 byte layoutNodeId[LAYOUT_NODE_COUNT] = CURRENT;
-bool isLayoutAdmitted[LAYOUT_NODE_COUNT] = true;
 byte formerLayoutDiskCount;
 
 byte clientLog = FORMER;
@@ -44,16 +37,18 @@ byte newClientLog;
 byte emptyLayoutNodeId; /* a spare that has started empty, and that no layout has named */
 
 byte storedId;   /* the spare's owner file */
+bool isMarkedEmpty; /* its owner file exists, and names no log */
+bool isLoaded;
 byte processId;
 byte answers[LAYOUT_NODE_COUNT];
 
 #define COUNT_ANSWERS(id) ((answers[0] == (id)) + (answers[1] == (id)) + (answers[2] == (id)))
 #define COUNT_IDS(id) ((layoutNodeId[0] == (id)) + (layoutNodeId[1] == (id)) + (layoutNodeId[2] == (id)))
-#define COUNT_START_RECORDS(log) ((layoutLog[0] == (log)) + (layoutLog[1] == (log)) + (layoutLog[2] == (log)))
 #define IS_SPARE_OPEN (storedId != NO_LOG)
 
 inline restart_spare() {
   processId = storedId;
+  isLoaded = IS_SPARE_OPEN;
   answers[0] = NO_LOG; answers[1] = NO_LOG; answers[2] = NO_LOG
 }
 
@@ -62,6 +57,7 @@ inline mount_directory(log, id) {
   spareTrimLog = log;
   spareEntryLog = log;
   storedId = id;
+  isMarkedEmpty = false;
   restart_spare()
 }
 
@@ -69,29 +65,12 @@ inline mount_former_layout_disk(node) {
   formerLayoutDiskCount < TOLERANCE ->
   formerLayoutDiskCount++;
   layoutLog[node] = FORMER;
-  layoutNodeId[node] = ID_OF(FORMER);
-  isLayoutAdmitted[node] = (ID_OF(FORMER) != CURRENT)
-}
-
-inline confirm_stored_layout(node) {
-#ifndef MUTANT_RULE_15_LAYOUT_NOT_CONFIRMED
-  LAYOUT_NODE_COUNT - COUNT_START_RECORDS(layoutLog[node]) <= TOLERANCE ->
-#endif
-  isLayoutAdmitted[node] = true
-}
-
-/* A layout file that is unreadable before the admission could become readable after it. */
-inline repair_unreadable_layout(node) {
-  !isLayoutAdmitted[node] && layoutLog[node] == FORMER && COUNT_START_RECORDS(CURRENT) > TOLERANCE ->
-#ifndef MUTANT_RULE_15_UNREADABLE_LAYOUT_KEPT
-  layoutLog[node] = CURRENT; /* the file is deleted, and the node adopts the others' layout */
-#endif
-  isLayoutAdmitted[node] = true
+  layoutNodeId[node] = FORMER
 }
 
 /* The former log has reached the higher epoch. */
 inline send_layout(sender, receiver) {
-  isLayoutAdmitted[sender] && layoutLog[receiver] == CURRENT && IS_DELIVERED(layoutNodeId[sender], layoutNodeId[receiver]) ->
+  layoutLog[receiver] == CURRENT && IS_DELIVERED(layoutNodeId[sender], layoutNodeId[receiver]) ->
   CHECK(single_history, layoutLog[sender] == CURRENT)
 }
 
@@ -101,9 +80,9 @@ inline answer_spare(node) {
 
 inline join_log(index) {
 #ifdef MUTANT_RULE_15_FIRST_ANSWER_BINDS
-  processId == NO_LOG && COUNT_ANSWERS(FORMER + index) > 0 ->
+  isLoaded && processId == NO_LOG && COUNT_ANSWERS(FORMER + index) > 0 ->
 #else
-  processId == NO_LOG && COUNT_ANSWERS(FORMER + index) > TOLERANCE ->
+  isLoaded && processId == NO_LOG && COUNT_ANSWERS(FORMER + index) > TOLERANCE ->
 #endif
   processId = FORMER + index
 }
@@ -123,22 +102,34 @@ inline leave_log() {
   exit_spare()
 }
 
-/* The spare's entries are at positions of the current log if `overlaps`, and otherwise never read. */
-inline admit_directory(overlaps) {
-  !IS_SPARE_OPEN && processId != NO_LOG && (processId == CURRENT || spareTrimLog == NO_LOG) &&
-      !areEntriesUnreadable && !isStateUnreadable ->
-  spareEntryLog = spareEntryLog * overlaps;
-  if
-#ifndef MUTANT_RULE_15_ENTRIES_NOT_COMPARED
-  :: spareEntryLog == FORMER -> exit_spare()
+#if defined(MUTANT_RULE_15_UNREADABLE_ENTRIES_ARE_MISSING)
+#define MAY_HIDE_LOG (isStateUnreadable && !isMarkedEmpty)
+#elif defined(MUTANT_RULE_15_UNREADABLE_STATE_IS_MISSING)
+#define MAY_HIDE_LOG (areEntriesUnreadable && !isMarkedEmpty)
+#elif defined(MUTANT_RULE_15_NEW_DIRECTORY_NOT_MARKED)
+#define MAY_HIDE_LOG (areEntriesUnreadable || isStateUnreadable)
+#else
+#define MAY_HIDE_LOG ((areEntriesUnreadable || isStateUnreadable) && !isMarkedEmpty)
 #endif
-  :: spareEntryLog == NO_LOG ->
-#ifndef MUTANT_RULE_15_UNPROVEN_TRIM_KEPT
-    spareTrimLog = NO_LOG;
+
+#ifdef MUTANT_RULE_15_DIRECTORY_WITHOUT_ID_JOINS
+#define SHOWS_LOG false
+#else
+#define SHOWS_LOG ((spareEntryLog != NO_LOG && !areEntriesUnreadable) || (spareTrimLog != NO_LOG && !isStateUnreadable))
 #endif
-    storedId = processId
-  :: else -> storedId = processId
-  fi
+
+/* A refused directory stays unused until the next start. */
+inline load_directory_without_id() {
+  !isLoaded ->
+  isLoaded = !SHOWS_LOG && !MAY_HIDE_LOG;
+  CHECK(only_former_disk_exits, isLoaded || !isMarkedEmpty || spareEntryLog != NO_LOG || spareTrimLog != NO_LOG);
+  isMarkedEmpty = isLoaded
+}
+
+inline store_log_id() {
+  !IS_SPARE_OPEN && processId != NO_LOG ->
+  storedId = processId;
+  isMarkedEmpty = false
 }
 
 inline set_read_errors(entries, state) {
@@ -146,17 +137,9 @@ inline set_read_errors(entries, state) {
   isStateUnreadable = state
 }
 
-/* What is unreadable can be neither compared nor discarded, so only an equal entry admits. */
-inline admit_unreadable_directory() {
-  !IS_SPARE_OPEN && processId == CURRENT &&
-#if defined(MUTANT_RULE_15_UNREADABLE_ENTRIES_ARE_MISSING)
-      areEntriesUnreadable && !isStateUnreadable -> spareTrimLog = NO_LOG;
-#elif defined(MUTANT_RULE_15_UNREADABLE_STATE_IS_MISSING)
-      isStateUnreadable && !areEntriesUnreadable -> spareEntryLog = NO_LOG; /* no entry overlaps */
-#else
-      isStateUnreadable && !areEntriesUnreadable && spareEntryLog == CURRENT ->
-#endif
-  storedId = processId
+inline lose_files(entries, state) {
+  spareEntryLog = (entries -> NO_LOG : spareEntryLog);
+  spareTrimLog = (state -> NO_LOG : spareTrimLog)
 }
 
 inline trim_replicas(senderId, trimLog) {
@@ -213,26 +196,21 @@ active proctype cluster() {
   STEP(mount_directory(CURRENT, CURRENT))
   STEP(mount_directory(CURRENT, NO_LOG))
   STEP(mount_directory(FORMER, NO_LOG))
-#ifndef WITH_EQUAL_IDS
   STEP(trim_replicas(FORMER, FORMER)) /* the paused reader resumes */
   ANY(2, invite_client)
   ANY(2, serve_first_read)
-#endif
-#if !defined(WITH_EQUAL_IDS) || defined(WITH_UPGRADED_FORMER_DISK)
-  STEP(mount_directory(FORMER, ID_OF(FORMER)))
-#endif
+  STEP(mount_directory(FORMER, FORMER))
   ANY(LAYOUT_NODE_COUNT, mount_former_layout_disk)
-  ANY(LAYOUT_NODE_COUNT, confirm_stored_layout)
-  ANY(LAYOUT_NODE_COUNT, repair_unreadable_layout)
   ANY_PAIR(LAYOUT_NODE_COUNT, LAYOUT_NODE_COUNT, send_layout)
   ANY(LAYOUT_NODE_COUNT, answer_spare)
   ANY(2, join_log)
   STEP(leave_log())
   ANY(LAYOUT_NODE_COUNT, join_as_layout_node)
   STEP(leave_as_layout_node())
-  ANY(2, admit_directory)
+  STEP(load_directory_without_id())
+  STEP(store_log_id())
   ANY_PAIR(2, 2, set_read_errors)
-  STEP(admit_unreadable_directory())
+  ANY_PAIR(2, 2, lose_files)
   STEP(spread_spare_trim())
   STEP(serve_spare_entry())
   od

@@ -50,6 +50,7 @@ public final class SealstoreCommand implements IVersionProvider {
           OperationCommands.DrainCommand.class,
           OperationCommands.RestartCommand.class,
           OperationCommands.DeclareLostCommand.class,
+          UpgradeCommand.class,
           RecordCommands.Get.class,
           RecordCommands.Put.class,
           RecordCommands.Delete.class,

@@ -32,8 +32,6 @@ public final class NodeHealth {
   /** Storage: whether the disk has been opened, so that the node answers a seal promptly. */
   public boolean isStorageReady;
 
-  public boolean awaitsAdmission;
-
   /** Storage: the highest epoch that is sealed on this node, or -1. */
   public long sealedEpoch = -1;
 
@@ -146,7 +144,6 @@ public final class NodeHealth {
         drainedIncarnation,
         isLayoutDiskBusy.getAsBoolean() || isStorageDiskBusy.getAsBoolean(),
         topologyHash,
-        addressHash,
-        awaitsAdmission);
+        addressHash);
   }
 }

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.simulator.fault.FaultKind;
 import io.sealstore.simulator.runtime.Simulation;
-import io.sealstore.simulator.runtime.SimulationFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rerun a failed seed with {@code scripts/simulate --seed N --trace}. */
 class RandomRunTest {
@@ -75,15 +73,6 @@ class RandomRunTest {
       expectedPaths.add("fault_" + kind.name().toLowerCase(Locale.ROOT));
     }
     assertThat(expectedPaths).filteredOn(path -> coverage.getSeedCount(path) == 0).isEmpty();
-  }
-
-  /** A change of the roles or faults gives this seed another run, which may pass. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-damaged-new-disk-blocks-bootstrap.md",
-      withExceptions = SimulationFailure.class)
-  void bootstrapsWithDamagedNewDisk() {
-    assertThat(RandomRun.runSeed(10216).getPathCounts()).isNotEmpty();
   }
 
   @Test

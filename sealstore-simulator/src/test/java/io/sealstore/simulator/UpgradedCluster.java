@@ -15,17 +15,22 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.server.identity.OwnerFile;
+import io.sealstore.server.upgrade.AdoptionPlan;
+import io.sealstore.server.upgrade.DirectoryReport;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -167,9 +172,44 @@ final class UpgradedCluster implements AutoCloseable {
   void convertToVersion2() throws IOException {
     getNodes().forEach(SimulatedNode::kill);
     for (SimulatedNode node : getNodes()) {
-      convertDirectory(node.getDirectory(), new DiskOwner(topology.clusterId(), node.getId()));
+      convertDirectory(node.getDirectory(), getOwner(node));
     }
     runFor(Duration.ofSeconds(1));
+  }
+
+  /** Like {@link #convertToVersion2}, and adds the owner files that version 0.3.0 then wrote. */
+  void convertToUpgradedVersion2() throws IOException {
+    convertToVersion2();
+    for (SimulatedNode node : getNodes()) {
+      if (node.hasRole(Role.LAYOUT) || node.hasRole(Role.STORAGE)) {
+        assertThat(new OwnerFile(getOwner(node)).tryWrite(node.getDirectory(), LogIds.LEGACY))
+            .isTrue();
+      }
+    }
+  }
+
+  /** Reads the directories of all nodes but {@code lostIds}. */
+  List<DirectoryReport> readReports(String... lostIds) throws IOException {
+    List<DirectoryReport> reports = new ArrayList<>();
+    for (SimulatedNode node : getNodes()) {
+      if (!List.of(lostIds).contains(node.getId())) {
+        reports.add(DirectoryReport.readDirectory(node.getDirectory(), getOwner(node)));
+      }
+    }
+    return reports;
+  }
+
+  /** Does what {@code upgrade adopt} does, and returns the log id. */
+  long adoptDirectories(String... lostIds) throws IOException {
+    getNodes().forEach(SimulatedNode::kill);
+    List<DirectoryReport> reports = readReports(lostIds);
+    var plan = new AdoptionPlan(reports);
+    for (DirectoryReport report : reports) {
+      if (report.needsAdoption()) {
+        plan.adoptDirectory(getNode(report.owner().nodeId()).getDirectory(), report);
+      }
+    }
+    return plan.getLogId();
   }
 
   void runFor(Duration duration) {
@@ -189,6 +229,10 @@ final class UpgradedCluster implements AutoCloseable {
   @Override
   public void close() {
     network.getHostIds().forEach(hostId -> network.getHost(hostId).killProcess());
+  }
+
+  private DiskOwner getOwner(SimulatedNode node) {
+    return new DiskOwner(topology.clusterId(), node.getId());
   }
 
   private void observeLayout(Layout adopted) {
@@ -211,7 +255,7 @@ final class UpgradedCluster implements AutoCloseable {
   private static void convertDirectory(Directory directory, DiskOwner owner) throws IOException {
     directory.deleteFile("owner");
     directory.deleteFile("owner.copy");
-    var storage = new StateFile<>("storage.state", StoredState.class, 3, owner).read(directory);
+    var storage = StoredState.createFile(owner).read(directory);
     if (storage.isPresent()) {
       new StateFile<>("storage.state", StorageState.class, 2, owner)
           .write(directory, storage.get().state());

@@ -33,6 +33,14 @@ public final class StorageNode {
         settings.files(),
         log -> {
           HistoryCheck.watchLayouts(context, log.getDurableState().releasedEnd());
+          context
+              .layouts()
+              .addListener(layout -> {
+                // The seal of the bootstrap was stored before the log had an id.
+                if (layout.epoch() == 1) {
+                  log.rewriteState();
+                }
+              });
           var releases = new ReleaseTracker(context, /* isContinuous= */ false);
           var cache = new EntryCache(settings.cacheBytes());
           var writes = new WriteHandler(context, settings, log, cache, publisher, isDecodable);

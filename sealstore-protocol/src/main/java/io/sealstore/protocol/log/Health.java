@@ -36,8 +36,6 @@ import io.sealstore.protocol.Role;
  *     previous heartbeat
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
- * @param awaitsAdmission whether its directory holds a log without an id, and is unused until other
- *     nodes confirm it
  */
 public record Health(
     long storedEpoch,
@@ -67,8 +65,7 @@ public record Health(
     long drainedIncarnation,
     boolean isDiskBusy,
     int topologyHash,
-    int addressHash,
-    boolean awaitsAdmission) {
+    int addressHash) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
       new Health(
@@ -99,8 +96,7 @@ public record Health(
           0,
           false,
           0,
-          0,
-          false);
+          0);
 
   /** Returns false if the disk keeps the node from voting or sealing in {@code role}. */
   public boolean canWriteState(Role role) {
@@ -141,7 +137,6 @@ public record Health(
         drainedIncarnation,
         isDiskBusy,
         topologyHash,
-        addressHash,
-        awaitsAdmission);
+        addressHash);
   }
 }

@@ -4,7 +4,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
-import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.Role;
@@ -13,7 +13,6 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,7 +39,7 @@ final class OwnedDisk implements Disk {
   private final List<Runnable> delayedSubmissions = new ArrayList<>();
   private long storedLogId = LogIds.NONE;
   private boolean isLoaded;
-  private boolean isAdmitted;
+  private boolean isChangingLog;
   private boolean isWriting;
   private boolean wasFull;
   private boolean wasEmpty;
@@ -53,19 +52,11 @@ final class OwnedDisk implements Disk {
     this.environment = context.environment();
     this.disk = disk;
     this.file = new OwnerFile(DiskOwner.of(context));
-    disk.<Runnable>submit(
+    disk.submit(
         Queue.BACKGROUND,
-        directory -> {
-          try {
-            OwnerFile.Reading reading = file.read(directory);
-            return () -> finishLoading(reading);
-          } catch (UnreadableFileException e) {
-            return () -> repairLayoutFile(e);
-          }
-        },
-        completion -> {
-          isLoaded = true;
-          completion.run();
+        file::read,
+        reading -> {
+          finishLoading(reading);
           onLoaded.run();
         });
   }
@@ -84,10 +75,10 @@ final class OwnedDisk implements Disk {
    * {@code newLogId}, and accepts no further task. It deletes no entry.
    */
   void changeLog(long newLogId, Runnable onChanged) {
-    if (!isAdmitted) {
+    if (isChangingLog) {
       return;
     }
-    isAdmitted = false;
+    isChangingLog = true;
     DiskOwner owner = DiskOwner.of(context);
     Runnable changeOwner =
         () -> runStep(Queue.READ, directory -> file.replaceLogId(directory, newLogId), onChanged);
@@ -100,7 +91,7 @@ final class OwnedDisk implements Disk {
 
   @Override
   public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
-    if (isAdmitted && storedLogId == environment.getLogId()) {
+    if (isLoaded && !isChangingLog && storedLogId == environment.getLogId()) {
       disk.submit(queue, task, onCompletion);
     } else {
       delayedSubmissions.add(() -> disk.submit(queue, task, onCompletion));
@@ -110,7 +101,7 @@ final class OwnedDisk implements Disk {
 
   /** Makes the log id of the environment durable, and then submits the delayed tasks. */
   void storeLogId() {
-    if (!isAdmitted || isWriting) {
+    if (!isLoaded || isChangingLog || isWriting) {
       return;
     }
     long logId = environment.getLogId();
@@ -123,42 +114,21 @@ final class OwnedDisk implements Disk {
     writeFile(logId);
   }
 
-  /**
-   * Admits nothing, because the file can be of a former log and become readable. Once it has, or is
-   * deleted, {@code error} ends this incarnation, and the next one checks the directory.
-   */
-  private void repairLayoutFile(UnreadableFileException error) {
-    context.health().awaitsAdmission = true;
-    new StateFileRepair(context, disk, Queue.LAYOUT)
-        .submit(
-            Queue.LAYOUT,
-            AcceptorState.createFile(DiskOwner.of(context))::read,
-            _ -> {
-              throw new UncheckedIOException(error);
-            });
-  }
-
   private void finishLoading(OwnerFile.Reading reading) {
-    environment.setLogId(reading.logId());
-    if (reading.copyCount() > 0) {
-      storedLogId = reading.logId();
-      if (reading.copyCount() < file.getCopyCount()) {
-        // One copy is enough to run, also on a full disk.
-        disk.submit(
-            Queue.BACKGROUND, directory -> file.tryWrite(directory, reading.logId()), _ -> {});
-      }
+    long logId = reading.logId();
+    if (logId == LogIds.LEGACY) {
+      throw new IncompatibleDiskException(
+          "the data directory holds a log without an id: the cluster was created before version 0.3.0, or every copy of the id is lost."
+              + " Stop all nodes and run 'sealstore upgrade adopt'. If the cluster is fully replicated without this node, you can instead start it with an empty data directory");
     }
-    UnownedContents contents = reading.unownedContents();
-    if (contents == null) {
-      wasEmpty = reading.logId() == LogIds.NONE;
-      admitDirectory();
-    } else {
-      new DirectoryAdmission(context, disk, contents, this::admitDirectory).startChecks();
+    environment.setLogId(logId);
+    wasEmpty = logId == LogIds.NONE;
+    storedLogId = reading.copyCount() > 0 ? logId : LogIds.NONE;
+    if (storedLogId == logId && reading.copyCount() < OwnerFile.getCopyCount(logId)) {
+      // The node runs without this write, also on a full disk.
+      runStep(Queue.READ, directory -> file.tryWrite(directory, logId), () -> {});
     }
-  }
-
-  private void admitDirectory() {
-    isAdmitted = true;
+    isLoaded = true;
     storeLogId();
   }
 

@@ -6,13 +6,15 @@ import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.disk.StateFile.UnreadableFileException;
 import io.sealstore.log.layout.paxos.AcceptorState;
-import io.sealstore.log.storage.file.LegacyStorage;
+import io.sealstore.log.storage.file.EntryFingerprints;
 import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.log.LogIds;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Says to which cluster, node and log a data directory belongs. It has two copies, so that damage
@@ -27,15 +29,16 @@ public final class OwnerFile {
   /**
    * What a directory says about its log.
    *
+   * @param logId {@link LogIds#NONE} if it holds nothing of any log, and {@link LogIds#LEGACY} if
+   *     it may hold one but names none
    * @param copyCount the number of intact copies that state {@code logId}
-   * @param unownedContents null unless the directory needs a {@link DirectoryAdmission}
    */
-  record Reading(long logId, int copyCount, @Nullable UnownedContents unownedContents) {}
+  public record Reading(long logId, int copyCount) {}
 
   private final DiskOwner owner;
   private final List<StateFile<Contents>> copies;
 
-  OwnerFile(DiskOwner owner) {
+  public OwnerFile(DiskOwner owner) {
     this.owner = owner;
     this.copies =
         Stream.of("owner", "owner.copy")
@@ -43,61 +46,39 @@ public final class OwnerFile {
             .toList();
   }
 
-  int getCopyCount() {
-    return copies.size();
+  /** The mark of an empty directory has one copy, so that the first id replaces it atomically. */
+  static int getCopyCount(long logId) {
+    return logId == LogIds.NONE ? 1 : 2;
   }
 
   /**
-   * Returns the log of {@code directory}. Without an intact copy it reads the state of both roles,
-   * whichever this node has.
+   * Returns the log of {@code directory}. Unless a copy names one, it reads the files of both
+   * roles, whichever this node has.
    *
    * @throws io.sealstore.log.disk.IncompatibleDiskException if a file has another owner
-   * @throws UnreadableFileException if it needs the layout file, and cannot read it
+   * @throws UnreadableFileException if it needs the state of a role, and cannot read it
    */
-  Reading read(Directory directory) throws IOException {
-    long logId = LogIds.NONE;
-    int copyCount = 0;
+  public Reading read(Directory directory) throws IOException {
+    List<Long> copyLogIds = new ArrayList<>();
     for (StateFile<Contents> copy : copies) {
-      long copyLogId = copy.readIfReadable(directory).map(Contents::logId).orElse(LogIds.NONE);
-      if (copyLogId != LogIds.NONE && !LogIds.areConflicting(copyLogId, logId)) {
-        logId = copyLogId;
-        copyCount++;
-      }
+      copy.readIfReadable(directory).ifPresent(contents -> copyLogIds.add(contents.logId()));
     }
-    if (copyCount > 0) {
-      return new Reading(logId, copyCount, null);
+    long logId =
+        copyLogIds.stream().filter(id -> id != LogIds.NONE).findFirst().orElse(LogIds.NONE);
+    if (logId == LogIds.NONE) {
+      logId = readLogIdOfRoles(directory, /* isMarkedEmpty= */ !copyLogIds.isEmpty());
     }
-    logId =
-        AcceptorState.createFile(owner)
-            .read(directory)
-            .map(state -> state.layout().logId())
-            .orElse(LogIds.NONE);
-    try {
-      long storageLogId =
-          LegacyStorage.holdsLog(directory, owner)
-              ? LogIds.LEGACY
-              : StoredState.readLogId(directory, owner);
-      logId = storageLogId == LogIds.NONE ? logId : storageLogId;
-    } catch (UnreadableFileException e) {
-      return new Reading(logId, 0, UnownedContents.read(directory, owner, e));
-    }
-    if (logId != LogIds.NONE && logId != LogIds.LEGACY) {
-      return new Reading(logId, 0, null);
-    }
-    var contents = UnownedContents.read(directory, owner, /* storageStateError= */ null);
-    // A replica of epoch 1, or without its state, has only its entries to show that it holds a log.
-    boolean mayHoldLog =
-        contents.holdsLog()
-            || (contents.storage().hasReadError()
-                && (logId == LogIds.LEGACY || !contents.storage().hasState()));
-    return new Reading(logId, 0, mayHoldLog ? contents : null);
+    return new Reading(logId, Collections.frequency(copyLogIds, logId));
   }
 
   /**
    * Returns false, and writes nothing, if the file system or a quota is full even without the
    * reserve files.
+   *
+   * @param logId {@link LogIds#NONE} marks the directory as empty, so that later damage cannot make
+   *     it pass for a log.
    */
-  boolean tryWrite(Directory directory, long logId) throws IOException {
+  public boolean tryWrite(Directory directory, long logId) throws IOException {
     long requiredBytes = (long) copies.size() * Directory.BLOCK_BYTES;
     if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
       ReserveFile.releaseAll(directory);
@@ -105,19 +86,48 @@ public final class OwnerFile {
     if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
       return false;
     }
-    for (StateFile<Contents> copy : copies) {
+    for (StateFile<Contents> copy : copies.subList(0, getCopyCount(logId))) {
       copy.write(directory, new Contents(logId));
     }
     return true;
   }
 
-  /** A directory that still has entries is left without an id, and so needs an admission. */
+  /** A directory that still has entries is left without an id, and so is refused. */
   void replaceLogId(Directory directory, long logId) throws IOException {
     for (StateFile<Contents> copy : copies) {
       copy.delete(directory);
     }
-    if (!UnownedContents.read(directory, owner, /* storageStateError= */ null).holdsLog()) {
+    if (read(directory).logId() == LogIds.NONE) {
       var _ = tryWrite(directory, logId);
     }
+  }
+
+  /** What is unreadable can be of a former log and become readable, unless the mark excludes it. */
+  private long readLogIdOfRoles(Directory directory, boolean isMarkedEmpty) throws IOException {
+    long layoutLogId =
+        readState(AcceptorState.createFile(owner), directory, isMarkedEmpty)
+            .map(state -> state.layout().logId())
+            .orElse(LogIds.NONE);
+    Optional<StoredState> storage =
+        readState(StoredState.createFile(owner), directory, isMarkedEmpty);
+    long storageLogId = storage.map(StoredState::logId).orElse(LogIds.NONE);
+    if (storageLogId != LogIds.NONE && layoutLogId != LogIds.LEGACY) {
+      return storageLogId;
+    }
+    if (layoutLogId != LogIds.NONE) {
+      return layoutLogId;
+    }
+    if (storage.filter(StoredState::holdsLog).isPresent()) {
+      return LogIds.LEGACY;
+    }
+    EntryFingerprints entries = EntryFingerprints.readDirectory(directory, owner);
+    boolean mayHoldEntries =
+        entries.highestEpoch() > 0 || (entries.hasReadError() && !isMarkedEmpty);
+    return mayHoldEntries ? LogIds.LEGACY : LogIds.NONE;
+  }
+
+  private static <T extends Record> Optional<T> readState(
+      StateFile<T> file, Directory directory, boolean isMarkedEmpty) throws IOException {
+    return isMarkedEmpty ? file.readIfReadable(directory) : file.read(directory);
   }
 }

@@ -15,6 +15,7 @@ import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.admin.StatusReport;
 import io.sealstore.tools.files.DurableFiles;
 import io.sealstore.tools.security.CredentialIssuer;
+import io.sealstore.tools.upgrade.Adoption;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -168,6 +169,7 @@ public final class LocalCluster {
       if (config.usesTls()) {
         restrictDataDirectories(config);
       }
+      adoptDataDirectories(config, progress);
       int nodeCount = config.nodes().size();
       int downCount = nodeCount - findProcesses().size();
       progress.accept(
@@ -198,6 +200,25 @@ public final class LocalCluster {
         DurableFiles.deleteFile(resizeMarker);
       }
       commitProbeTransaction();
+    }
+  }
+
+  /** Runs {@code upgrade adopt} if it is needed. All nodes are here, so a missing one is lost. */
+  private void adoptDataDirectories(ClusterConfig config, Consumer<String> progress)
+      throws IOException {
+    if (!findProcesses().isEmpty()) {
+      return;
+    }
+    List<String> lostIds =
+        config.nodes().stream()
+            .filter(node -> Files.notExists(node.resolveDataDirectory(clusterFile)))
+            .map(NodeConfig::id)
+            .toList();
+    try (var adoption = new Adoption(clusterFile, lostIds, /* reportDirectory= */ null)) {
+      if (adoption.isNeeded()) {
+        progress.accept("Adopting the data directories that have no log id");
+        var _ = adoption.adoptDirectories(List.of());
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.request.Request;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -90,7 +91,7 @@ final class OutcomeLookup extends Request {
   }
 
   private boolean isInCurrentLog() {
-    return id.logId() == session.environment.getLogId();
+    return LogIds.matchesStoredId(id.logId(), session.environment.getLogId());
   }
 
   private void handleVerdict(CommitReply reply) {

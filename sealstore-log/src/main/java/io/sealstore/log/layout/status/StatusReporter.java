@@ -89,14 +89,11 @@ public final class StatusReporter {
       addUnavailableGateways(problems);
       addMissingStripes(layout, problems);
       addFullReaders(problems);
-      findUnadmittedDirectories().ifPresent(problems::add);
     } else {
       problems.add(
-          findUnadmittedDirectories()
-              .orElseGet(() ->
-                  new Problem(
-                      "The cluster is not bootstrapped.",
-                      "Bootstrap a new cluster with 'sealstore bootstrap'. For an existing one, start its layout servers with their original disks.")));
+          new Problem(
+              "The cluster is not bootstrapped.",
+              "Bootstrap a new cluster with 'sealstore bootstrap'. For an existing one, start its layout servers with their original disks."));
     }
     addFullLayoutServers(problems);
     List<NodeStatus> nodes =
@@ -240,28 +237,11 @@ public final class StatusReporter {
             .formatted(readerIds);
   }
 
-  private Optional<Problem> findUnadmittedDirectories() {
-    List<String> nodeIds =
-        cluster.getTopology().nodes().stream()
-            .map(Topology.Node::id)
-            .filter(id -> monitor.isUp(id) && monitor.getHealth(id).awaitsAdmission())
-            .toList();
-    return nodeIds.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new Problem(
-                "The data directories of nodes="
-                    + nodeIds
-                    + " hold a log without an id, as after an upgrade, and no other nodes have confirmed it.",
-                "Start all nodes with their original disks, and remove lost spare layout nodes from the cluster file. Replace such a directory by an empty one only if the cluster serves without it, or if it is from before the cluster was created anew. Keep it until you have checked the latest commits."));
-  }
-
   private void addImpairedNodes(List<Problem> problems) {
     List<String> nodeIds = cluster.getTopology().nodes().stream().map(Topology.Node::id).toList();
     List<String> stalledIds =
         nodeIds.stream()
             .filter(id -> monitor.isUp(id) && monitor.getHealth(id).isDiskStalled())
-            .filter(id -> !monitor.getHealth(id).awaitsAdmission())
             // Their writes wait for space.
             .filter(id -> !monitor.getHealth(id).isLayoutDiskFull())
             .toList();

@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
@@ -181,32 +180,6 @@ public final class EntryIndex {
     List<PageKey> keys = new ArrayList<>(pages.keySet());
     Collections.rotate(keys, random.nextInt());
     return new Scan(keys);
-  }
-
-  /**
-   * Returns the last {@code maxCount} selected entries before {@code end}, of the highest epoch
-   * that has any. The index must have a {@code stripeCount} of 1.
-   */
-  List<EntryLocation> collectLastEntries(
-      int maxCount, @Nullable EntryLocation end, Predicate<EntryLocation> isSelected) {
-    NavigableMap<PageKey, Page> earlierPages =
-        end == null ? pages : pages.headMap(createKey(end.epoch(), end.offset()), true);
-    List<EntryLocation> locations = new ArrayList<>();
-    for (Page page : earlierPages.descendingMap().values()) {
-      if (locations.size() == maxCount
-          || (!locations.isEmpty() && page.key.epoch() < locations.getFirst().epoch())) {
-        break;
-      }
-      for (int slot = PAGE_SLOTS - 1; slot >= 0 && locations.size() < maxCount; slot--) {
-        EntryLocation location = page.findEntry(slot);
-        if (location != null
-            && (end == null || location.epoch() < end.epoch() || location.offset() < end.offset())
-            && isSelected.test(location)) {
-          locations.addFirst(location);
-        }
-      }
-    }
-    return locations;
   }
 
   void markPending(long epoch, long offset) {

@@ -1,11 +1,10 @@
 package io.sealstore.log.storage.file;
 
-import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
 import io.sealstore.log.disk.StateFile;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
-import java.io.IOException;
 
 /**
  * The contents of the state file.
@@ -15,13 +14,27 @@ import java.io.IOException;
  * @param logId identifies the log if the owner files are lost, or is {@link LogIds#NONE}
  */
 public record StoredState(StorageState state, boolean hasSyncedProgress, long logId) {
+  public static final StoredState EMPTY = of(StorageState.EMPTY, LogIds.NONE);
+
   static StoredState of(StorageState state, long logId) {
     return new StoredState(state, true, logId);
   }
 
-  /** Returns the log id in the state file of {@code directory}, or {@link LogIds#NONE}. Blocks. */
-  public static long readLogId(Directory directory, DiskOwner owner) throws IOException {
-    return createFile(owner).read(directory).map(StoredState::logId).orElse(LogIds.NONE);
+  /** Returns whether the state shows a log. A bootstrap that has stored no id has created none. */
+  public boolean holdsLog() {
+    boolean isFromEarlierFormat = !hasSyncedProgress;
+    return state.sealedEpoch() >= (isFromEarlierFormat ? 0 : 1)
+        || state.trimOffset() > Layout.FIRST_OFFSET
+        || state.anchorOffset() > 0;
+  }
+
+  public StoredState withLogId(long newLogId) {
+    return new StoredState(state, hasSyncedProgress, newLogId);
+  }
+
+  /** Removes the trim offset and the anchor, which every other storage node would adopt. */
+  public StoredState withoutTrim() {
+    return new StoredState(state.withoutTrim(), hasSyncedProgress, logId);
   }
 
   public static StateFile<StoredState> createFile(DiskOwner owner) {

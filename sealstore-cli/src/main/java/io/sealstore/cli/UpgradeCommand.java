@@ -1,0 +1,81 @@
+package io.sealstore.cli;
+
+import io.sealstore.protocol.log.LogIds;
+import io.sealstore.tools.upgrade.Adoption;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code sealstore upgrade}. */
+@Command(
+    name = "upgrade",
+    description = "Migrate the data of an earlier version.",
+    subcommands = UpgradeCommand.Adopt.class)
+final class UpgradeCommand {
+  private UpgradeCommand() {}
+
+  @Command(
+      name = "adopt",
+      description = "Compare the data directories of stopped nodes, and give them one log id.",
+      sortOptions = false)
+  static final class Adopt implements Callable<Integer> {
+    private static final int MISSING_NODES_EXIT_CODE = 3;
+
+    @Mixin ClusterFileOption config;
+
+    @Option(
+        names = "--node",
+        paramLabel = "ID",
+        description = "Adopt the directory of this node (default: all on this host).")
+    List<String> nodeIds = new ArrayList<>();
+
+    @Option(
+        names = "--reports",
+        paramLabel = "DIR",
+        description = "Write this host's reports there, and read those of the other hosts.")
+    @Nullable Path reportDirectory;
+
+    @Option(
+        names = "--lost",
+        paramLabel = "ID",
+        description = "Continue without the directory of this node, which no longer exists.")
+    List<String> lostNodeIds = new ArrayList<>();
+
+    @Mixin OutputOption output;
+
+    @Override
+    public Integer call() throws IOException {
+      try (var adoption = new Adoption(config.clusterFile, lostNodeIds, reportDirectory)) {
+        Adoption.Result result = adoption.adoptDirectories(nodeIds);
+        output.printResult(result, describeResult(result));
+        return result.missingNodes().isEmpty() ? ExitCode.OK : MISSING_NODES_EXIT_CODE;
+      }
+    }
+
+    private static String describeResult(Adoption.Result result) {
+      if (!result.missingNodes().isEmpty()) {
+        return """
+        No data directory was changed, because those of nodes=%s must be compared first:
+        1. Run this command with --reports DIR on every host. If it finds no directory of a node there, add --node ID.
+        2. Copy the files of each host's DIR to all other hosts.
+        3. Run it again on every host. Add --lost ID for each node whose disk no longer exists.\
+        """
+            .formatted(result.missingNodes());
+      }
+      if (result.logId() == LogIds.NONE) {
+        return "No data directory on this host holds a log.";
+      }
+      return result.adoptedNodes().isEmpty()
+          ? "The data directories already have logId=%016x.".formatted(result.logId())
+          : "Adopted the data directories of nodes=%s with logId=%016x."
+              .formatted(result.adoptedNodes(), result.logId());
+    }
+  }
+}

@@ -1,0 +1,342 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A data directory without a log id is of a former log. */
+class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
+  private final Map<SimulatedNode, SimulatedDirectory> formerDirectories = new LinkedHashMap<>();
+
+  @Test
+  void refusesTrimOffsetBeyondEndOfLog() throws IOException {
+    runTrimmedFormerLog("storage-3");
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("beyond the end of the log");
+  }
+
+  @Test
+  void discardsTrimOffsetOfFormerSpare() throws IOException {
+    runTrimmedFormerLog("storage-3");
+    runCurrentLog();
+    cluster.putRecords("other", 20 * RECORD_COUNT);
+    mountFormerDirectories();
+
+    cluster.adoptDirectories();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.getNodes()).allMatch(node -> node.getHealth().trimOffset() < RECORD_COUNT);
+    checkRecords(cluster);
+  }
+
+  /** Version 0.3.0 gave both logs the same id. */
+  @Test
+  void refusesFormerSpareThatWasUpgradedWithItsLog() throws IOException {
+    runTrimmedFormerLog();
+    cluster.convertToUpgradedVersion2();
+    copyDirectories("storage-3");
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("beyond the end of the log");
+  }
+
+  @Test
+  void refusesFormerSpareThatWasAdoptedWithItsLog() throws IOException {
+    runTrimmedFormerLog();
+    cluster.adoptDirectories();
+    copyDirectories("storage-3");
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("node=storage-3 has logId=");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, layout-0", "1, layout-3", "5, layout-0", "5, layout-3"})
+  void refusesFormerLayout(int epochCount, String nodeId) throws IOException {
+    runFormerLog(epochCount);
+    keepFormerDirectories(nodeId);
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("layout");
+  }
+
+  @Test
+  void replacesEarlierFormerLayoutOfSpare() throws IOException {
+    runFormerLog(/* epochCount= */ 1);
+    keepFormerDirectories("layout-3");
+    runCurrentLog();
+    cluster.advanceEpoch();
+    cluster.runFor(Duration.ofSeconds(1));
+    mountFormerDirectories();
+
+    cluster.adoptDirectories();
+
+    assertThat(cluster.readReports())
+        .map(report -> report.acceptor().layout())
+        .filteredOn(layout -> layout.isBootstrapped())
+        .hasSize(4)
+        .allMatch(layout -> layout.sequencer().equals(cluster.getLayout().sequencer()));
+    checkRecords(cluster);
+  }
+
+  @Test
+  void refusesHigherFormerLayoutOfShrunkenGroup() throws IOException {
+    runFormerLog(/* epochCount= */ 5);
+    List.of("layout-0", "layout-1").forEach(this::removeMember);
+    keepFormerDirectories("layout-3");
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("not the one that the newest layout expects");
+  }
+
+  @Test
+  void refusesHigherFormerLayoutOfShrunkenHosts() throws IOException {
+    createClusterOfThreeHosts();
+    runFormerLog(/* epochCount= */ 5);
+    cluster.trimLog(2 * RECORD_COUNT);
+    removeMember("node-0");
+    keepFormerDirectories("node-2");
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("nodes=[node-2] belong to its log");
+  }
+
+  @Test
+  void refusesTwoFormerLayoutServersThatCurrentLogHasReplaced() throws IOException {
+    replaceCluster(createSpec(/* spareCount= */ 2));
+    runFormerLog(/* epochCount= */ 9);
+    keepFormerDirectories("layout-0", "layout-1");
+    runCurrentLog();
+    List.of("layout-0", "layout-1").forEach(this::removeMember);
+    mountFormerDirectories();
+
+    checkRefusal("not the one that the newest layout expects");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresTwoFormerLayoutServersThatReturnAfterUpgrade(boolean restartsShrunkenGroup)
+      throws IOException {
+    replaceCluster(createSpec(/* spareCount= */ 2));
+    runFormerLog(/* epochCount= */ 9);
+    keepFormerDirectories("layout-0", "layout-1");
+    runCurrentLog();
+    cluster.convertToVersion2();
+    cluster.adoptDirectories();
+    checkRecords(cluster);
+    List.of("layout-0", "layout-1").forEach(this::removeMember);
+    if (restartsShrunkenGroup) {
+      removeMember("layout-2");
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      Stream.of("layout-3", "layout-4").map(cluster::getNode).forEach(SimulatedNode::start);
+    }
+
+    formerDirectories.forEach(SimulatedNode::replaceDirectory);
+    startFormerNodes();
+
+    assertThat(formerDirectories.keySet()).noneMatch(UpgradeScenario::hasOpenedDisk);
+    assertThat(cluster.getLayout().epoch()).isLessThan(9);
+    emptyFormerDirectories();
+    checkRecords(cluster);
+  }
+
+  @Test
+  void refusesFormerEntriesOnMember() throws IOException {
+    runFormerLog(/* epochCount= */ 1);
+    keepFormerDirectories("storage-0");
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("node=storage-0");
+  }
+
+  @Test
+  void refusesFormerSpareThatHasSealedLaterEpoch() throws IOException {
+    createUntrimmedCluster();
+    cluster.createLog();
+    while (cluster.getLayout().epoch() < 5) {
+      cluster.advanceEpoch();
+    }
+    keepFormerDirectories("storage-0");
+    runCurrentLog();
+    removeMember("storage-0");
+    mountFormerDirectories();
+
+    checkRefusal("node=storage-0 has reached epoch=");
+  }
+
+  @Test
+  void refusesFormerEntriesWithoutOwnerFilesAndState() throws IOException {
+    runFormerLog(/* epochCount= */ 1);
+    copyDirectories("storage-0");
+    formerDirectories.values().forEach(UpgradeScenario::removeLogId);
+    runCurrentLog();
+    cluster.advanceEpoch();
+    formerDirectories.forEach(SimulatedNode::replaceDirectory);
+
+    startFormerNodes();
+
+    assertThat(formerDirectories.keySet()).noneMatch(UpgradeScenario::hasOpenedDisk);
+    emptyFormerDirectories();
+    checkRecords(cluster);
+  }
+
+  /** The stripe of gateway-1 ends in empty entries, which are equal in both logs. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, RECORD_COUNT})
+  void refusesFormerDiskWhoseLastEntriesAreEmpty(int formerRecordCount) throws IOException {
+    createStagingCluster(/* spareCount= */ 1);
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, formerRecordCount, List.of("gateway-1"));
+    cluster.putRecords(FormerLogs.TABLE, 3 * RECORD_COUNT, List.of("gateway-0"));
+    String nodeId = cluster.getLayout().stripes().get(1).getNodeIds().getFirst();
+    keepFormerDirectories(nodeId);
+    cluster.createLog();
+    cluster.putRecords(TABLE, RECORD_COUNT, List.of("gateway-1"));
+    cluster.putRecords("other", 4 * RECORD_COUNT, List.of("gateway-0"));
+    removeMember(nodeId);
+    mountFormerDirectories();
+
+    checkRefusal("holds another entry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage-1", "storage-1,storage-0"})
+  void refusesFormerDiskWhileNoReplicaHasItsOffsets(String replacedIds) throws IOException {
+    createUntrimmedCluster();
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, RECORD_COUNT);
+    keepFormerDirectories("storage-0");
+    stopDuringRepair(replacedIds.split(",", -1));
+    formerDirectories.forEach(SimulatedNode::replaceDirectory);
+
+    checkRefusal("node=storage-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesFormerDiskWhileItsEntriesAreUnreadable(boolean hasState) throws IOException {
+    createUntrimmedCluster();
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, RECORD_COUNT / 2);
+    keepFormerDirectories("storage-0");
+    runCurrentLog();
+    removeMember("storage-0");
+    mountFormerDirectories();
+    SimulatedDirectory directory = cluster.getNode("storage-0").getDirectory();
+    makeEntriesUnreadable(directory);
+    if (!hasState) {
+      directory.removeFile("storage.state"::equals);
+    }
+
+    checkRefusal("has unreadable log files");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"layout-0, layout", "storage-0, storage.state", "storage-3, storage.state"})
+  void refusesFormerStateThatBecomesReadable(String nodeId, String fileName) throws IOException {
+    runTrimmedFormerLog(nodeId);
+    runCurrentLog();
+    removeMember(nodeId);
+    mountFormerDirectories();
+    SimulatedNode node = cluster.getNode(nodeId);
+    node.getDirectory().makeFileUnreadable(fileName);
+    assertThatThrownBy(cluster::adoptDirectories).isInstanceOf(UnreadableFileException.class);
+    cluster.adoptDirectories(nodeId);
+
+    node.expectFailure(UncheckedIOException.class);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+    node.kill();
+    node.getDirectory().endReadErrors();
+    startFormerNodes();
+
+    assertThat(node.getDirectory().listFiles()).doesNotContain("owner");
+    checkRecords(cluster);
+  }
+
+  private void runFormerLog(int epochCount) {
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, 2 * RECORD_COUNT);
+    while (cluster.getLayout().epoch() < epochCount) {
+      cluster.advanceEpoch();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private void runTrimmedFormerLog(String... keptIds) throws IOException {
+    createUntrimmedCluster();
+    runFormerLog(/* epochCount= */ 1);
+    cluster.trimLog(2 * RECORD_COUNT);
+    keepFormerDirectories(keptIds);
+  }
+
+  private void keepFormerDirectories(String... nodeIds) throws IOException {
+    cluster.convertToVersion2();
+    copyDirectories(nodeIds);
+  }
+
+  private void copyDirectories(String... nodeIds) {
+    Stream.of(nodeIds)
+        .map(cluster::getNode)
+        .forEach(node -> formerDirectories.put(node, node.getDirectory().createCopy()));
+  }
+
+  private void mountFormerDirectories() throws IOException {
+    cluster.convertToVersion2();
+    formerDirectories.forEach(SimulatedNode::replaceDirectory);
+  }
+
+  private void startFormerNodes() {
+    for (SimulatedNode node : formerDirectories.keySet()) {
+      node.expectFailure(IncompatibleDiskException.class);
+      node.start();
+    }
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  private void emptyFormerDirectories() {
+    formerDirectories
+        .keySet()
+        .forEach(node -> node.replaceDirectory(new SimulatedDirectory(simulation)));
+  }
+
+  /** The command refuses the former directories, and so do their nodes once they are left out. */
+  private void checkRefusal(String expectedReason) throws IOException {
+    assertThatThrownBy(cluster::adoptDirectories)
+        .isInstanceOf(IncompatibleDiskException.class)
+        .hasMessageContaining(expectedReason);
+
+    String[] formerIds =
+        formerDirectories.keySet().stream().map(SimulatedNode::getId).toArray(String[]::new);
+    cluster.adoptDirectories(formerIds);
+    startNodesExcept(formerIds);
+    startFormerNodes();
+
+    assertThat(simulation.getPathCounts()).containsKey("node_failed_incarnations");
+    emptyFormerDirectories();
+    checkRecords(cluster);
+  }
+}
