@@ -13,7 +13,12 @@ hidden byte bound_includes_restored_records;
 
 mtype = { EMPTY, FENCED, ADVANCED, LOADED, RESTORED };
 mtype phase = EMPTY;
+#if defined(WITH_BOOTSTRAP_FOR_RESTORE) && !defined(MUTANT_RULE_12_AWAITED_RESTORE_IGNORED)
+/* RequestGate excludes clients until the gap, which follows the fence. */
+#define isRestoring (phase != RESTORED)
+#else
 #define isRestoring (phase != EMPTY && phase != RESTORED)
+#endif
 #define hasGap (phase != EMPTY && phase != FENCED)
 #define hasBackupKey (phase == LOADED || phase == RESTORED)
 
@@ -24,7 +29,7 @@ bool isFeedTrimmed;
 bool hasAcknowledgedWrite;   /* used only by the properties */
 
 inline append_write(isAcknowledged) {
-  phase == EMPTY ->
+  phase == EMPTY && !isRestoring ->
   isWrittenSinceSnapshot = true;
   hasAcknowledgedWrite = hasAcknowledgedWrite || isAcknowledged
 }

@@ -29,10 +29,21 @@ final class BootstrapCommand implements Callable<Integer> {
       description = "How long to wait for the nodes (default: ${DEFAULT-VALUE}).")
   int timeoutSeconds = 60;
 
+  @Option(
+      names = "--for-restore",
+      description = "Refuse all transactions until 'restore' has finished.")
+  boolean isForRestore;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
-      admin.bootstrapCluster(Duration.ofSeconds(timeoutSeconds));
+      admin.bootstrapCluster(Duration.ofSeconds(timeoutSeconds), isForRestore);
+      if (isForRestore) {
+        output.printResult(
+            Map.of("bootstrapped", true, "available", false),
+            "The cluster is bootstrapped, and awaits 'sealstore restore'.");
+        return ExitCode.OK;
+      }
       List<String> problems = admin.waitForOutageProblems(SERVING_TIMEOUT);
       output.printResult(
           Map.of("bootstrapped", true, "available", problems.isEmpty()),

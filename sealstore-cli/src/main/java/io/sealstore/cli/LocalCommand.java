@@ -47,6 +47,12 @@ final class LocalCommand {
         description = "Let the nodes compile their code before returning, as for a load test.")
     boolean isWarmUpEnabled;
 
+    @Option(
+        names = "--for-restore",
+        description =
+            "Create a cluster that refuses all transactions until 'restore' has finished.")
+    boolean isForRestore;
+
     @Mixin OutputOption output;
 
     @Override
@@ -55,13 +61,17 @@ final class LocalCommand {
       LocalTopology defaults =
           cluster.readTopology().orElseGet(() -> LocalTopology.createDefault(shape.getTolerance()));
       cluster.setWarmUpEnabled(isWarmUpEnabled);
+      cluster.setForRestore(isForRestore);
       cluster.startNodes(shape.applyTo(defaults), isTlsRequired, System.err::println);
       if (isWarmUpEnabled) {
         cluster.waitUntilWarm();
       }
       String clusterFile = cluster.getClusterFile().toString();
       Map<String, String> result = new TreeMap<>(Map.of("config", clusterFile));
-      String text = "The cluster is serving: --config " + clusterFile;
+      String text =
+          (cluster.awaitsRestore() ? "The cluster awaits a restore" : "The cluster is serving")
+              + ": --config "
+              + clusterFile;
       String statusPageUrl = cluster.fetchStatusPageUrl();
       if (statusPageUrl != null) {
         result.put("statusPageUrl", statusPageUrl);

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -136,10 +137,39 @@ final class OperationCommands {
     public Integer call() throws IOException, InterruptedException {
       System.err.println("Declaring nodes=" + nodeIds + " lost. " + DeclareLostRequest.ASSUMPTION);
       try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
-        long epoch = new LossDeclaration(admin).declareLost(nodeIds, timeout.getTimeout());
+        LossDeclaration.Result result =
+            new LossDeclaration(admin).declareLost(nodeIds, timeout.getTimeout());
         output.printResult(
-            Map.of("lostNodes", nodeIds, "epoch", epoch),
-            "Epoch " + epoch + " runs without them. Replace them to restore the full redundancy.");
+            Map.of("lostNodes", nodeIds, "epoch", result.epoch(), "changed", result.wasNeeded()),
+            result.wasNeeded()
+                ? "Epoch "
+                    + result.epoch()
+                    + " runs without them. Replace them to restore the full redundancy."
+                : "Nothing has changed: epoch %d runs without them, and waits for no node."
+                    .formatted(result.epoch()));
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "accept-loss",
+      description = "Serve again without the acknowledged commits that 'status' reports as lost.")
+  static final class AcceptLossCommand implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin TimeoutOption timeout;
+    @Mixin OutputOption output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
+        OptionalLong position = admin.acceptLoss(timeout.getTimeout());
+        output.printResult(
+            Map.of("acceptedLoss", position.isPresent()),
+            position.isPresent()
+                ? "Accepted the loss of position=%d. Restart the clients that have seen the lost commits, and back up into a new directory."
+                    .formatted(position.getAsLong())
+                : "The cluster reports no loss.");
       }
       return ExitCode.OK;
     }

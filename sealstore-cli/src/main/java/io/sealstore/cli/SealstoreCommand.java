@@ -51,6 +51,7 @@ public final class SealstoreCommand implements IVersionProvider {
           OperationCommands.RestartCommand.class,
           OperationCommands.DeclareLostCommand.class,
           UpgradeCommand.class,
+          OperationCommands.AcceptLossCommand.class,
           RecordCommands.Get.class,
           RecordCommands.Put.class,
           RecordCommands.Delete.class,

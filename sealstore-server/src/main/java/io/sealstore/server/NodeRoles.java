@@ -16,6 +16,8 @@ import io.sealstore.protocol.message.AdminMessage.TraceReply;
 import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.server.identity.LogGuard;
+import io.sealstore.server.recovery.RequestGate;
+import io.sealstore.server.recovery.WitnessService;
 import io.sealstore.transaction.checkpoint.EntryValidator;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;
@@ -88,6 +90,7 @@ public final class NodeRoles {
   private static Gateway createGateway(NodeContext context, LogGuard guard, NodeSettings settings) {
     var gateway = new Gateway(context, settings.gateway());
     guard.setGatewayBarrier(gateway.getBarrier());
+    var _ = new RequestGate(context, new WitnessService(context, gateway.getBarrier()));
     return gateway;
   }
 

@@ -15,6 +15,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.Overload;
@@ -130,18 +131,25 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repeat-before-restore-not-final: a new log does not show that a restore will follow",
-      withExceptions = AssertionError.class)
   void deniesNoFormerCommitToRepeatOfOtherClient() {
     TransactionOptions options = OPTIONS.withIdempotencyKey("payment");
     cluster.waitForResult(
         client.commitConditionally(options, List.of(), writes -> writes.put(SEAT, new byte[1])));
-    createLogAnew(0);
+    cluster.abandonLog(List.of());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.pollUntil(
+        "the log exists",
+        () -> {
+          cluster
+              .getOperator()
+              .sendRequest("layout-0", id -> new BootstrapRequest(id, /* isForRestore= */ true));
+          return cluster.getLayout().isBootstrapped();
+        });
 
     var repeat = cluster.connectClient().getApi().runTransaction(options, tx -> tx.get(SEAT));
 
-    assertThat(catchThrowable(() -> cluster.waitForResult(repeat))).isNotNull();
+    assertThat(catchThrowable(() -> cluster.waitForResult(repeat)))
+        .hasMessageContaining("incomplete restore");
   }
 
   @Test

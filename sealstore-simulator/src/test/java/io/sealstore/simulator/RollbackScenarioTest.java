@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.protocol.Role;
-import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.log.LogHistory.Timeline;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More than f disks of a stripe are old copies or declared lost. */
 class RollbackScenarioTest {
@@ -40,17 +39,6 @@ class RollbackScenarioTest {
         .forEach(SimulatedNode::kill);
     cluster.getNodes(Role.LAYOUT).forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(1));
-
-    cluster.getNodes().forEach(SimulatedNode::start);
-
-    assertRefusal();
-  }
-
-  @Test
-  @ExpectedToFail("no process and no disk is left that has seen the commits")
-  void refusesJointRollbackAfterStopOfAllNodes() {
-    commitAndRollBack("storage-0", "storage-1", "storage-2");
-    cluster.getNodes().forEach(SimulatedNode::kill);
 
     cluster.getNodes().forEach(SimulatedNode::start);
 
@@ -137,9 +125,9 @@ class RollbackScenarioTest {
     cluster.getSequencer().kill();
     cluster.pollUntil("the layout is trimmed", () -> cluster.getLayout().trimOffset() > endOffset);
 
-    assertThat(cluster.getLayout().sealedSegments())
-        .filteredOn(segment -> segment.epoch() == 1)
-        .extracting(Segment::endOffset)
+    assertThat(cluster.getLayout().history().timelines())
+        .filteredOn(timeline -> timeline.firstEpoch() == 2)
+        .extracting(Timeline::startOffset)
         .containsExactly(endOffset);
     cluster.getNodes().forEach(SimulatedNode::start);
     new ConvergenceCheck(cluster).waitUntilConverged();

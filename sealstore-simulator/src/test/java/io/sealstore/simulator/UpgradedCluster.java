@@ -81,6 +81,11 @@ final class UpgradedCluster implements AutoCloseable {
     return layout;
   }
 
+  /** After a rollback of the layout servers, epoch numbers repeat. */
+  void forgetLayout() {
+    layout = Layout.NONE;
+  }
+
   /** Empties all data directories, and bootstraps. */
   void createLog() {
     getNodes().forEach(node -> node.replaceDirectory(new SimulatedDirectory(simulation)));

@@ -27,7 +27,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Like every operations command, a restore can be interrupted and repeated. */
 class InterruptedRestoreTest {
@@ -159,7 +158,6 @@ class InterruptedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("backup-range-ends-in-incomplete-restore")
   void printsNoBackupRangeThatEndsInIncompleteRestore(@TempDir Path directory) throws Exception {
     try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0);
         var client = target.connectClient()) {

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes stop, and one member of each group does not return. */
 class LostHostTest {
@@ -80,7 +79,6 @@ class LostHostTest {
   }
 
   @Test
-  @ExpectedToFail("repeated-declare-lost-fails")
   void repeatsDeclarationOfMembersThatClusterFileHasReplaced() throws Exception {
     cluster.killNodes();
     replaceLostNodesInClusterFile();

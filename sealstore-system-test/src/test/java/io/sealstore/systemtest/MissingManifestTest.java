@@ -6,9 +6,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The newest generation of a backup lacks both its manifest and the file {@code completed}. */
+/** The newest generation of a backup has lost its manifest, and no marker shows that it had one. */
 class MissingManifestTest {
   @TempDir Path directory;
   private Path series;
@@ -20,7 +19,6 @@ class MissingManifestTest {
     try (var source = ProcessCluster.startCluster(directory.resolve("source"), 0)) {
       for (int number = 1; number <= 2; number++) {
         source.runSubcommand("put", "seat", number, "--value=sold").assertSuccess();
-        // Like a continuous backup of 0.2.0, an ordinary one creates no completion marker.
         Path generation = series.resolve("generation-00000000" + number);
         source.runSubcommand("backup", "--to", generation).assertSuccess();
       }
@@ -31,9 +29,6 @@ class MissingManifestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "missing-manifest-restores-older-generation",
-      withExceptions = AssertionError.class)
   void restoresNoOlderGenerationWithoutCompletionMarker() throws Exception {
     Files.delete(series.resolve("generation-000000002/manifest"));
 

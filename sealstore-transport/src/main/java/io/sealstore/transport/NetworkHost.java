@@ -84,6 +84,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     this.clusterId = cluster.clusterId();
     this.addressesByNodeId = new ConcurrentHashMap<>(cluster.addressesByNodeId());
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
+    environment.setSecretRandom(SEEDS);
     this.counters = new TransportCounters(environment.getMetrics());
     this.batcher = new EventBatcher(this, this.eventLoop);
     this.inboundPeers = new InboundPeers(maxInboundBufferBytes, environment.getMetrics());

@@ -13,6 +13,7 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AcceptLossRequest;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
@@ -56,6 +57,14 @@ final class AdminHandler {
 
   BootstrapReply handleBootstrap(BootstrapRequest request) {
     Layout layout = cluster.getLayout();
+    if (layout.isBootstrapped() && request.isForRestore() && !layout.history().awaitsRestore()) {
+      return new BootstrapReply(
+          request.requestId(),
+          BootstrapReply.State.REFUSED,
+          "The cluster has a layout, epoch="
+              + layout.epoch()
+              + ", that awaits no restore. Unless its restore has begun, create it anew with empty data directories.");
+    }
     if (layout.isBootstrapped()) {
       return new BootstrapReply(
           request.requestId(),
@@ -76,6 +85,7 @@ final class AdminHandler {
           BootstrapReply.State.REFUSED,
           refusal.get().cause() + " " + refusal.get().remedy());
     }
+    cluster.getAmendments().setBootstrapForRestore(request.isForRestore());
     controller.requestBootstrap();
     return new BootstrapReply(
         request.requestId(), BootstrapReply.State.PENDING, "Deciding epoch 1.");
@@ -110,7 +120,12 @@ final class AdminHandler {
   }
 
   AdminMessage handleAdvance(AdvanceRequest request) {
-    planner.advanceStartOffset(request.minStartOffset());
+    cluster.getAmendments().advanceStartOffset(request.minStartOffset());
+    return new AdminSuccess(request.requestId());
+  }
+
+  AdminMessage handleAcceptLoss(AcceptLossRequest request) {
+    cluster.getAmendments().acceptLoss(request.lostWitness());
     return new AdminSuccess(request.requestId());
   }
 

@@ -25,12 +25,14 @@ import io.sealstore.log.layout.status.DiskBudgetReporter;
 import io.sealstore.log.layout.status.DiskPressureReporter;
 import io.sealstore.log.layout.status.StatusReporter;
 import io.sealstore.log.layout.status.TrimLeases;
+import io.sealstore.protocol.message.AdminMessage.AcceptLossRequest;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.LayoutMessage.LossReport;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 
@@ -109,6 +111,8 @@ public final class LayoutServer {
             () -> controller.findRefusal().or(detector::findPeerRefusal));
     ClusterGauges.registerGauges(environment.getMetrics(), reporter::createStatus);
     addAdminHandlers(environment, admin, reporter);
+    environment.addMessageHandler(
+        LossReport.class, (_, report) -> cluster.getAmendments().reportLoss(report.lostWitness()));
   }
 
   private static void addAdminHandlers(
@@ -117,6 +121,8 @@ public final class LayoutServer {
         BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
     environment.addMessageHandler(
         AdvanceRequest.class, (sender, request) -> sender.send(admin.handleAdvance(request)));
+    environment.addMessageHandler(
+        AcceptLossRequest.class, (sender, request) -> sender.send(admin.handleAcceptLoss(request)));
     environment.addMessageHandler(
         DeclareLostRequest.class,
         (sender, request) -> sender.send(admin.handleDeclareLost(request)));

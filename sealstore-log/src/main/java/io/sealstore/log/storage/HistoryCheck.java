@@ -4,6 +4,8 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.file.Position;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory.Timeline;
+import java.util.stream.LongStream;
 
 /**
  * Ends a node whose disk proves that a recovery has dropped released offsets, which takes more than
@@ -19,16 +21,20 @@ final class HistoryCheck {
   }
 
   private static void checkLayout(Layout layout, Position releasedEnd) {
-    // Without the segments that are empty or trimmed, this is an upper bound of the epoch's end.
-    long endOffset =
+    // Without the trimmed segments, this is an upper bound of the epoch's end.
+    LongStream segmentBounds =
         layout.sealedSegments().stream()
             .filter(segment -> segment.epoch() >= releasedEnd.epoch() && !segment.isGap())
             .mapToLong(segment ->
                 segment.epoch() == releasedEnd.epoch()
                     ? segment.endOffset()
-                    : segment.startOffset())
-            .findFirst()
-            .orElse(layout.startOffset());
+                    : segment.startOffset());
+    LongStream timelineBounds =
+        layout.history().timelines().stream()
+            .filter(timeline -> timeline.firstEpoch() > releasedEnd.epoch())
+            .mapToLong(Timeline::startOffset);
+    long endOffset =
+        LongStream.concat(segmentBounds, timelineBounds).reduce(layout.startOffset(), Math::min);
     if (releasedEnd.epoch() < layout.epoch() && endOffset < releasedEnd.offset()) {
       throw new IncompatibleDiskException(
           ("acknowledged commits are lost: by this disk, epoch=%s has released the offsets below %s, but the cluster ended it at offset=%s."

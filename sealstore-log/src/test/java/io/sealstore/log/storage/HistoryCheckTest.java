@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.protocol.log.LogHistory;
 import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.Release;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,11 +42,13 @@ class HistoryCheckTest {
   @Test
   void reportsDroppedOffsetsAfterTrim() {
     var layout =
-        fixture.createLayout(
-            4, List.of(Segment.ofEpochEnd(1, 9), new Segment(3, 50, 60, 1, new long[0])));
+        fixture
+            .createLayout(4, List.of(new Segment(3, 50, 60, 1, new long[0])))
+            .layout()
+            .withHistory(LogHistory.EMPTY.withTimeline(new LogHistory.Timeline(2, 1, 9)));
 
     assertThatExceptionOfType(IncompatibleDiskException.class)
-        .isThrownBy(() -> node.deliver(layout));
+        .isThrownBy(() -> node.deliver(new NewLayout(layout)));
   }
 
   @Test

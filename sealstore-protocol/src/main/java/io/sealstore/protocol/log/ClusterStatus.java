@@ -1,5 +1,6 @@
 package io.sealstore.protocol.log;
 
+import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -142,6 +143,23 @@ public record ClusterStatus(
                       .formatted(tolerance, layout.tolerance()),
                   "Set tolerance = %s, and stop and start each node that runs with another value. For another tolerance, restore a backup into a new cluster."
                       .formatted(layout.tolerance())));
+    }
+
+    /** Returns why {@code history} makes the gateways refuse all clients, if it does. */
+    public static Optional<Problem> findExclusion(LogHistory history) {
+      if (history.hasLoss()) {
+        return Optional.of(
+            new Problem(
+                "Acknowledged commits are lost, so the cluster refuses all transactions: a client or backup has witnessed position=%s, which the log lacks. More disks than the tolerance were rolled back, declared lost or have ignored an fsync."
+                    .formatted(Position.getSnapshotAt(history.lostWitness().offset())),
+                "Stop all nodes and start the layout and storage nodes with their original disks, or restore a backup into a new cluster, or continue without those commits with 'sealstore accept-loss'."));
+      }
+      return history.awaitsRestore()
+          ? Optional.of(
+              new Problem(
+                  "The cluster was bootstrapped for a restore, and refuses all transactions.",
+                  "Run 'sealstore restore'."))
+          : Optional.empty();
     }
 
     public static Problem ofCutLinks(List<CutLink> links) {

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param trimOffset lower offsets are trimmed, and {@code sealedSegments} says nothing about them
  * @param layoutServers the acceptors that decide the next layout
  * @param sealedSegments in order, covering every offset from {@code trimOffset} to {@code
- *     startOffset}. An empty one, which is never trimmed, is the end of an epoch that was sealed
- *     without a replica that was declared lost.
+ *     startOffset}
  * @param logId the same in every epoch of a log; see {@link LogIds}
  */
 public record Layout(
@@ -25,7 +24,8 @@ public record Layout(
     Group layoutServers,
     List<Group> stripes,
     List<Segment> sealedSegments,
-    long logId) {
+    long logId,
+    LogHistory history) {
 
   /** The first offset of the log. */
   public static final long FIRST_OFFSET = 1;
@@ -65,6 +65,30 @@ public record Layout(
         stripes,
         sealedSegments,
         LogIds.NONE);
+  }
+
+  /** Creates a layout with an empty history. */
+  public Layout(
+      long epoch,
+      int tolerance,
+      long startOffset,
+      long trimOffset,
+      Member sequencer,
+      Group layoutServers,
+      List<Group> stripes,
+      List<Segment> sealedSegments,
+      long logId) {
+    this(
+        epoch,
+        tolerance,
+        startOffset,
+        trimOffset,
+        sequencer,
+        layoutServers,
+        stripes,
+        sealedSegments,
+        logId,
+        LogHistory.EMPTY);
   }
 
   public static int getStripeIndex(long offset, int stripeCount) {
@@ -111,7 +135,10 @@ public record Layout(
     return -1;
   }
 
-  /** Returns this proposal with a gap before its epoch, if that starts below {@code offset}. */
+  /**
+   * Returns this proposal with a gap before its epoch, if that starts below {@code offset}. A
+   * restore has set its fence by then, which excludes clients in place of the layout.
+   */
   public Layout withMinStartOffset(long offset) {
     if (offset <= startOffset) {
       return this;
@@ -127,7 +154,36 @@ public record Layout(
         layoutServers,
         stripes,
         List.copyOf(segments),
-        logId);
+        logId,
+        history.withAwaitedRestore(false));
+  }
+
+  public Layout withHistory(LogHistory newHistory) {
+    return new Layout(
+        epoch,
+        tolerance,
+        startOffset,
+        trimOffset,
+        sequencer,
+        layoutServers,
+        stripes,
+        sealedSegments,
+        logId,
+        newHistory);
+  }
+
+  public Layout withLogId(long newLogId) {
+    return new Layout(
+        epoch,
+        tolerance,
+        startOffset,
+        trimOffset,
+        sequencer,
+        layoutServers,
+        stripes,
+        sealedSegments,
+        newLogId,
+        history);
   }
 
   /** Returns the sealed segment that contains {@code offset}, if any. */

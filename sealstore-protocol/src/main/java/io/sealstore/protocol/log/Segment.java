@@ -19,11 +19,6 @@ public record Segment(
     return epoch == Layout.NONE.epoch();
   }
 
-  /** Returns a segment without offsets that states only where {@code epoch} has ended. */
-  public static Segment ofEpochEnd(long epoch, long endOffset) {
-    return new Segment(epoch, endOffset, endOffset, 1, new long[0]);
-  }
-
   public boolean isEmpty() {
     return startOffset == endOffset;
   }

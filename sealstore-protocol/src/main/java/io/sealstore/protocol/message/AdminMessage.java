@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Tracer;
@@ -54,9 +55,17 @@ public sealed interface AdminMessage extends Message {
   @WireId(162)
   record AdminFailure(long requestId, String detail) implements AdminMessage {}
 
-  /** Asks a layout server to create epoch 1 of an empty cluster. It can be repeated safely. */
+  /**
+   * Asks a layout server to create epoch 1 of an empty cluster. It can be repeated safely.
+   *
+   * @param isForRestore whether the cluster serves no client before a restore (rule 12)
+   */
   @WireId(170)
-  record BootstrapRequest(long requestId) implements AdminMessage {}
+  record BootstrapRequest(long requestId, boolean isForRestore) implements AdminMessage {
+    public BootstrapRequest(long requestId) {
+      this(requestId, /* isForRestore= */ false);
+    }
+  }
 
   /** The immediate answer to a {@link BootstrapRequest}, which {@code detail} explains. */
   @WireId(171)
@@ -67,7 +76,7 @@ public sealed interface AdminMessage extends Message {
       PENDING,
       /** A layout exists, from this request or an earlier one, and stays unchanged. */
       BOOTSTRAPPED,
-      /** A storage node holds data of a cluster whose layout is lost. */
+      /** A storage node holds data of a lost layout, or a cluster for a restore serves clients. */
       REFUSED
     }
   }
@@ -112,6 +121,25 @@ public sealed interface AdminMessage extends Message {
   /** {@code refusal} is empty unless repeating the {@link DeclareLostRequest} cannot help. */
   @WireId(143)
   record DeclareLostReply(long requestId, String refusal) implements AdminMessage {}
+
+  /** Presents the sender's latest witness to a gateway, and asks for a new one (rule 16). */
+  @WireId(185)
+  record WitnessRequest(long requestId, Witness witness) implements AdminMessage {}
+
+  /**
+   * Follows a read barrier, so {@code witness} covers every commit before the request.
+   *
+   * @param isLost whether the log lacks the offset of the presented witness, which is then returned
+   */
+  @WireId(186)
+  record WitnessReply(long requestId, Witness witness, boolean isLost) implements AdminMessage {}
+
+  /**
+   * Asks a layout server to resume serving without the commits that {@code lostWitness} proves.
+   * Send it to every node with the layout role, until the layout no longer has that witness.
+   */
+  @WireId(187)
+  record AcceptLossRequest(long requestId, Witness lostWitness) implements AdminMessage {}
 
   /** The request has been carried out, or has been found valid if it was a dry run. */
   @WireId(176)

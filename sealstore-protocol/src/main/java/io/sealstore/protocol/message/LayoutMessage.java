@@ -7,6 +7,7 @@ import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Witness;
 import java.util.Arrays;
 import java.util.List;
 
@@ -184,6 +185,10 @@ public sealed interface LayoutMessage extends Message {
   /** Answers the heartbeats of a node that does not report the drain of its {@code incarnation}. */
   @WireId(156)
   record DrainNotice(long incarnation) implements LayoutMessage {}
+
+  /** A gateway repeats this to the layout servers until a layout states the loss (rule 16). */
+  @WireId(147)
+  record LossReport(Witness lostWitness) implements LayoutMessage {}
 
   /** The recent epoch changes that one layout server knows, sent to the others. */
   @WireId(144)

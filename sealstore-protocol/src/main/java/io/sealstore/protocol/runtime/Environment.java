@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -44,6 +45,7 @@ public final class Environment {
   private final List<Runnable> shutdownHandlers = new ArrayList<>();
   private Runnable[] orderedFlushHandlers = {};
   private long lastRequestId;
+  private RandomGenerator secretRandom;
 
   /** The thread that opens a client's change feed reads it too. */
   private volatile long logId = LogIds.NONE;
@@ -57,6 +59,7 @@ public final class Environment {
     this.tracer = new Tracer(scheduler, metrics);
     this.network = network;
     this.random = random;
+    this.secretRandom = random;
     this.lastRequestId = random.nextLong(Long.MAX_VALUE / 2);
   }
 
@@ -97,6 +100,16 @@ public final class Environment {
 
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  /** Returns the source of keys. An incarnation reveals the state of {@link #getRandom}. */
+  public RandomGenerator getSecretRandom() {
+    return secretRandom;
+  }
+
+  /** For a host whose runs need not be reproducible. */
+  public void setSecretRandom(RandomGenerator newSecretRandom) {
+    secretRandom = newSecretRandom;
   }
 
   public Metrics getMetrics() {
@@ -142,6 +155,18 @@ public final class Environment {
     @SuppressWarnings("unchecked") // deliverMessage selects the handler by the message's class.
     var erasedHandler = (BiConsumer<Peer, Message>) handler;
     messageHandlers.merge(type, erasedHandler, BiConsumer::andThen);
+  }
+
+  /** The handlers that {@code type} has so far get only the messages that pass {@code filter}. */
+  public void addMessageFilter(Class<?> type, BiPredicate<Peer, Message> filter) {
+    messageHandlers.computeIfPresent(
+        type,
+        (unused, handler) ->
+            (sender, message) -> {
+              if (filter.test(sender, message)) {
+                handler.accept(sender, message);
+              }
+            });
   }
 
   /** Calls {@code handler} when a connection has closed or could not be opened. */

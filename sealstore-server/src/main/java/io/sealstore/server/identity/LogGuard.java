@@ -14,6 +14,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
@@ -93,7 +94,10 @@ public final class LogGuard {
     if (message instanceof Heartbeat && environment.getLogId() != LogIds.NONE) {
       sender.send(new LogReport(isNamed()));
     }
-    if (senderLogId == LogIds.NONE || message instanceof StatusRequest || message instanceof Ping) {
+    if (senderLogId == LogIds.NONE
+        || message instanceof StatusRequest
+        || message instanceof WitnessRequest
+        || message instanceof Ping) {
       environment.deliverMessage(sender, message);
     } else if (message instanceof ClientMessage request) {
       refuseRequest(sender, request);

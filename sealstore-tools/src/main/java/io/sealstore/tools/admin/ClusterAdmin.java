@@ -1,5 +1,6 @@
 package io.sealstore.tools.admin;
 
+import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
@@ -10,7 +11,10 @@ import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AcceptLossRequest;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
@@ -24,6 +28,8 @@ import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.AdminMessage.TimeReply;
 import io.sealstore.protocol.message.AdminMessage.TimeRequest;
+import io.sealstore.protocol.message.AdminMessage.WitnessReply;
+import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.tools.warmup.WarmUp;
@@ -61,10 +67,75 @@ public final class ClusterAdmin implements AutoCloseable {
     this.client = new AdminClient(clientConfig.toClusterAddresses());
   }
 
-  /** Creates the first epoch unless one exists, waiting for the nodes that this needs. */
-  public void bootstrapCluster(Duration timeout) throws IOException, InterruptedException {
+  /**
+   * Creates the first epoch unless one exists, waiting for the nodes that this needs.
+   *
+   * @param isForRestore whether the cluster must serve no client before a restore
+   */
+  public void bootstrapCluster(Duration timeout, boolean isForRestore)
+      throws IOException, InterruptedException {
     String nodeId = config.toTopology().getNodeIds(Role.LAYOUT).getFirst();
-    Polling.waitUntil(timeout, () -> requestBootstrap(nodeId));
+    Polling.waitUntil(timeout, () -> requestBootstrap(nodeId, isForRestore));
+    if (isForRestore) {
+      waitForStatus(
+          timeout,
+          status ->
+              areAllBucketsServed(status)
+                  ? Optional.empty()
+                  : Optional.of("a shard has no serving reader"));
+    }
+  }
+
+  /**
+   * Lets the cluster serve again without the commits whose loss a witness has proven (rule 16).
+   *
+   * @return the witnessed position, or empty if the cluster knows of no loss
+   */
+  public OptionalLong acceptLoss(Duration timeout) throws IOException, InterruptedException {
+    LogHistory history =
+        waitForStatus(
+                timeout,
+                status ->
+                    status.layout().history().hasLoss() || status.isAvailable()
+                        ? Optional.empty()
+                        : Redundancy.findProblem(status))
+            .layout()
+            .history();
+    if (!history.hasLoss()) {
+      return OptionalLong.empty();
+    }
+    waitForStatus(
+        timeout,
+        status -> {
+          if (status.layout().history().acceptedLossCount() > history.acceptedLossCount()) {
+            return Optional.empty();
+          }
+          sendToLayoutNodes(id -> new AcceptLossRequest(id, history.lostWitness()));
+          return Optional.of("no epoch has started since the request");
+        });
+    return OptionalLong.of(Position.getSnapshotAt(history.lostWitness().offset()));
+  }
+
+  /** Presents {@code witness} to all gateways, and returns a reply, preferably of its loss. */
+  public WitnessReply exchangeWitness(Witness witness) throws IOException {
+    return client
+        .collectReplies(
+            config.toTopology().getNodeIds(Role.GATEWAY),
+            id -> new WitnessRequest(id, witness),
+            WitnessReply.class,
+            COMMAND_TIMEOUT,
+            replies -> !replies.isEmpty())
+        .join()
+        .stream()
+        .max(Comparator.comparing(WitnessReply::isLost))
+        .orElseThrow(() -> new IOException("no gateway reaches the log"));
+  }
+
+  /** A layout server forgets a request when it restarts, so each poll repeats it. */
+  private void sendToLayoutNodes(LongFunction<Message> requestFactory) {
+    for (String nodeId : config.toTopology().getNodeIds(Role.LAYOUT)) {
+      var _ = sendCommand(nodeId, requestFactory);
+    }
   }
 
   /** Asks all nodes in parallel. A node that does not answer is reported as down. */
@@ -83,17 +154,25 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /**
-   * Returns when the cluster is available, or when its readers serve while disks are full: waiting
-   * would then not help, and deletes do. The result describes the problems of the second case.
+   * Returns when the cluster is available, or when its readers serve while disks are full or it
+   * awaits a restore: waiting would then not help. The result describes the problems of the second
+   * case.
+   *
+   * @throws IOException if the cluster has lost commits
    */
   public List<String> waitUntilServing(Duration timeout) throws IOException, InterruptedException {
     ClusterStatus result =
         waitForStatus(
             timeout,
             status ->
-                status.isAvailable() || isServingWithFullDisks(status)
+                status.isAvailable()
+                        || status.layout().history().hasLoss()
+                        || isAwaitingOperator(status)
                     ? Optional.empty()
                     : describeProblems(status).stream().findFirst());
+    if (result.layout().history().hasLoss()) {
+      throw new IOException(String.join("\n", describeProblems(result)));
+    }
     return result.isAvailable() ? List.of() : describeProblems(result);
   }
 
@@ -111,12 +190,20 @@ public final class ClusterAdmin implements AutoCloseable {
     return result.isAvailable() ? List.of() : describeProblems(result);
   }
 
-  private static boolean isServingWithFullDisks(ClusterStatus status) {
-    List<Health> healths =
-        status.nodes().stream().filter(NodeStatus::isUp).map(NodeStatus::health).toList();
-    return healths.stream().anyMatch(Health::isDiskFull)
-        && BucketRange.ALL.isCoveredBy(
-            healths.stream().filter(Health::isReaderServing).map(Health::readerBuckets).toList());
+  private static boolean isAwaitingOperator(ClusterStatus status) {
+    return (status.layout().history().awaitsRestore()
+            || status.nodes().stream().anyMatch(node -> node.isUp() && node.health().isDiskFull()))
+        && areAllBucketsServed(status);
+  }
+
+  private static boolean areAllBucketsServed(ClusterStatus status) {
+    return BucketRange.ALL.isCoveredBy(
+        status.nodes().stream()
+            .filter(NodeStatus::isUp)
+            .map(NodeStatus::health)
+            .filter(Health::isReaderServing)
+            .map(Health::readerBuckets)
+            .toList());
   }
 
   private static List<String> describeProblems(ClusterStatus status) {
@@ -149,10 +236,7 @@ public final class ClusterAdmin implements AutoCloseable {
           if (status.layout().startOffset() >= minStartOffset) {
             return Optional.empty();
           }
-          // A layout server forgets the request when it restarts, so each poll repeats it.
-          for (String nodeId : config.toTopology().getNodeIds(Role.LAYOUT)) {
-            var _ = sendCommand(nodeId, id -> new AdvanceRequest(id, minStartOffset));
-          }
+          sendToLayoutNodes(id -> new AdvanceRequest(id, minStartOffset));
           return Optional.of("no epoch starts at minStartOffset=" + minStartOffset);
         });
   }
@@ -301,12 +385,17 @@ public final class ClusterAdmin implements AutoCloseable {
     client.close();
   }
 
-  private Optional<String> requestBootstrap(String nodeId) throws IOException {
+  private Optional<String> requestBootstrap(String nodeId, boolean isForRestore)
+      throws IOException {
     BootstrapReply reply;
     try {
       reply =
           client
-              .sendRequest(nodeId, BootstrapRequest::new, BootstrapReply.class, REQUEST_TIMEOUT)
+              .sendRequest(
+                  nodeId,
+                  id -> new BootstrapRequest(id, isForRestore),
+                  BootstrapReply.class,
+                  REQUEST_TIMEOUT)
               .join();
     } catch (CompletionException e) {
       return Optional.of(describeFailure(e));

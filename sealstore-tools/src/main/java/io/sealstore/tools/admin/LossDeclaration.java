@@ -1,7 +1,6 @@
 package io.sealstore.tools.admin;
 
 import io.sealstore.protocol.log.ClusterStatus;
-import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostReply;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import java.io.IOException;
@@ -12,6 +11,9 @@ import java.util.function.Function;
 
 /** Lets a cluster recover without members that do not return (rule 4). */
 public final class LossDeclaration {
+  /** {@code wasNeeded} is false for a repeat, which looks the same as a misspelled id. */
+  public record Result(long epoch, boolean wasNeeded) {}
+
   private final ClusterAdmin admin;
 
   public LossDeclaration(ClusterAdmin admin) {
@@ -19,12 +21,12 @@ public final class LossDeclaration {
   }
 
   /**
-   * Returns the epoch of the first layout that names none of {@code nodeIds}.
+   * Returns when a layout names none of {@code nodeIds}.
    *
-   * @throws IllegalArgumentException if a node is unknown or runs, a group would lose more members
-   *     than the tolerance, or the cluster waits only for other nodes
+   * @throws IllegalArgumentException if a node runs, a group would lose more members than the
+   *     tolerance, or the cluster waits only for other nodes
    */
-  public long declareLost(List<String> nodeIds, Duration timeout)
+  public Result declareLost(List<String> nodeIds, Duration timeout)
       throws IOException, InterruptedException {
     ClusterStatus initial =
         admin.waitForStatus(
@@ -33,12 +35,13 @@ public final class LossDeclaration {
                 status.layout().isBootstrapped()
                     ? Optional.empty()
                     : Optional.of("no layout server that answers knows a layout"));
-    nodeIds.forEach(nodeId -> checkNode(nodeId, initial.layout()));
+    nodeIds.forEach(this::checkNodeIsDown);
+    boolean isNeeded = includesAwaitedNode(nodeIds, initial);
     Function<ClusterStatus, Optional<String>> findPendingReason =
-        includesAwaitedNode(nodeIds, initial)
+        isNeeded
             ? status -> sendRequests(nodeIds, initial.layout().epoch(), status)
             : status -> checkFormerMembers(nodeIds, status);
-    return admin.waitForStatus(timeout, findPendingReason).layout().epoch();
+    return new Result(admin.waitForStatus(timeout, findPendingReason).layout().epoch(), isNeeded);
   }
 
   /** Besides members, restarted layout servers can wait for spares. */
@@ -49,13 +52,9 @@ public final class LossDeclaration {
   }
 
   /** The cluster file may have replaced a member already. */
-  private void checkNode(String nodeId, Layout layout) {
-    if (!admin.getConfig().toSocketAddresses().containsKey(nodeId)) {
-      if (!layout.hasNode(nodeId)) {
-        throw new IllegalArgumentException(
-            "node=" + nodeId + " is not configured, and no member of epoch=" + layout.epoch());
-      }
-    } else if (admin.fetchMetrics(nodeId).handle((_, failure) -> failure == null).join()) {
+  private void checkNodeIsDown(String nodeId) {
+    if (admin.getConfig().toSocketAddresses().containsKey(nodeId)
+        && admin.fetchMetrics(nodeId).handle((_, failure) -> failure == null).join()) {
       throw new IllegalArgumentException("node=" + nodeId + " is running, so it is not lost");
     }
   }

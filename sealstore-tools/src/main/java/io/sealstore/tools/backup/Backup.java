@@ -2,6 +2,7 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.Progress;
 import java.io.IOException;
@@ -60,12 +61,14 @@ public final class Backup {
   }
 
   private BackupManifest copyLog() throws IOException, InterruptedException {
+    Witness witness = directory.hasManifest() ? directory.readManifest().witness() : Witness.NONE;
     BackupManifest manifest;
     try (var client = SealstoreClient.connect(config);
-        var admin = new ClusterAdmin(config);
-        var writer =
-            BackupWriter.startWriter(config, directory, progress, LogEnd.fetchEnd(client, admin))) {
-      manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin));
+        var admin = new ClusterAdmin(config)) {
+      LogEnd start = LogEnd.fetchEnd(client, admin, witness);
+      try (var writer = BackupWriter.startWriter(config, directory, progress, start)) {
+        manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin, start.witness()));
+      }
     }
     directory.truncateLastSegment(manifest);
     return manifest;

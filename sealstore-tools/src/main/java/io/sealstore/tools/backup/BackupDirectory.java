@@ -6,6 +6,7 @@ import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
 import io.sealstore.tools.backup.BackupManifest.Version1;
 import io.sealstore.tools.backup.BackupManifest.Version2;
+import io.sealstore.tools.backup.BackupManifest.Version3;
 import io.sealstore.tools.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,15 +18,16 @@ import java.util.stream.Stream;
 
 /** The names of a backup's files, and its manifest. */
 public record BackupDirectory(Path path) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private static final String MANIFEST_NAME = "manifest";
   private static final Envelope<BackupManifest> ENVELOPE =
       new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"))
           .withEarlierVersion(1, Version1.class, Version1::toManifest)
-          .withEarlierVersion(2, Version2.class, Version2::toManifest);
+          .withEarlierVersion(2, Version2.class, Version2::toManifest)
+          .withEarlierVersion(3, Version3.class, Version3::toManifest);
   private static final String LOCK_NAME = "backup.lock";
-  private static final String COMPLETION_MARKER_NAME = "completed";
+  private static final String UNFINISHED_MARKER_NAME = "unfinished";
 
   /** The manifest is lost permanently, unlike one whose read fails. */
   static final class DamagedManifestException extends IOException {
@@ -88,6 +90,7 @@ public record BackupDirectory(Path path) {
             path,
             path.resolve(LOCK_NAME),
             path.resolve(MANIFEST_NAME),
+            getUnfinishedMarker(),
             getCheckpointFile(),
             getLogFile(0))
         .forEach(file -> file.toFile().deleteOnExit());
@@ -98,16 +101,17 @@ public record BackupDirectory(Path path) {
     return !Files.notExists(path.resolve(MANIFEST_NAME));
   }
 
-  /** Returns whether the directory has a manifest or has lost it. */
+  /** Returns whether the directory has a manifest or has lost it. A backup may be writing to it. */
   boolean isComplete() {
-    return hasManifest() || Files.exists(path.resolve(COMPLETION_MARKER_NAME));
+    return hasManifest()
+        || ((Files.exists(getCheckpointFile()) || Files.exists(getLogFile(0)))
+            && !Files.exists(getUnfinishedMarker()));
   }
 
-  /** Records that a manifest was written, so that its loss differs from an interrupted backup. */
-  void createCompletionMarker() throws IOException {
-    Path file = path.resolve(COMPLETION_MARKER_NAME);
-    if (!Files.exists(file)) {
-      DurableFiles.createFile(file).close();
+  /** Must precede the first file, so that an interrupted backup differs from a lost manifest. */
+  void createUnfinishedMarker() throws IOException {
+    if (!Files.exists(getUnfinishedMarker())) {
+      DurableFiles.createFile(getUnfinishedMarker()).close();
     }
   }
 
@@ -147,23 +151,33 @@ public record BackupDirectory(Path path) {
     }
   }
 
-  /** Deletes the marker and the manifest first, so an interruption leaves no damaged backup. */
+  /**
+   * The manifest first becomes the marker, which needs no free space. So an interruption leaves no
+   * damaged backup.
+   */
   void deleteDirectory() throws IOException {
-    if (Files.exists(path.resolve(COMPLETION_MARKER_NAME))) {
-      DurableFiles.deleteFile(path.resolve(COMPLETION_MARKER_NAME));
-    }
     if (hasManifest()) {
-      DurableFiles.deleteFile(path.resolve(MANIFEST_NAME));
+      DurableFiles.renameFile(path.resolve(MANIFEST_NAME), getUnfinishedMarker());
     }
     for (Path file : listFiles(path)) {
-      Files.delete(file);
+      if (!file.equals(getUnfinishedMarker())) {
+        DurableFiles.deleteFile(file);
+      }
     }
+    Files.deleteIfExists(getUnfinishedMarker());
     Files.delete(path);
   }
 
   /** Durably replaces the manifest. The files that it describes must be synced. */
   void writeManifest(BackupManifest manifest) throws IOException {
     DurableFiles.replaceFile(path.resolve(MANIFEST_NAME), ENVELOPE.encode(manifest));
+    if (Files.exists(getUnfinishedMarker())) {
+      DurableFiles.deleteFile(getUnfinishedMarker());
+    }
+  }
+
+  private Path getUnfinishedMarker() {
+    return path.resolve(UNFINISHED_MARKER_NAME);
   }
 
   private static Closeable lockFile(Path file) throws IOException {

@@ -2,6 +2,7 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import java.time.Instant;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.List;
  * @param segments the log files in order, one for each run of the backup
  * @param lastTimeMillis every commit that was acknowledged until then is included
  * @param initialBytes the size of the backup at its first manifest, or 0 if that is unknown
+ * @param witness covers the last offset, or is {@link Witness#NONE}
+ * @param endsInRestore whether the last position may lie within an incomplete restore
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record BackupManifest(
@@ -29,7 +32,9 @@ public record BackupManifest(
     List<LogSegment> segments,
     LogSummary summary,
     long lastTimeMillis,
-    long initialBytes) {
+    long initialBytes,
+    Witness witness,
+    boolean endsInRestore) {
   /** The first time of a backup whose log has no commit times. */
   static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
@@ -77,17 +82,48 @@ public record BackupManifest(
       long lastTimeMillis) {
     BackupManifest toManifest() {
       long manifestOffset = new CheckpointSet(checkpoints).getManifestOffset();
+      return new Version3(
+              backupId,
+              clusterId,
+              LogIds.LEGACY,
+              shardCount,
+              checkpoints,
+              checkpointBytes,
+              segments,
+              LogSummary.createForTimes(manifestOffset, firstTimeMillis, lastTimeMillis),
+              lastTimeMillis,
+              0)
+          .toManifest();
+    }
+  }
+
+  /** The manifest of format version 3. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Version3(
+      long backupId,
+      String clusterId,
+      long logId,
+      int shardCount,
+      byte[] checkpoints,
+      long checkpointBytes,
+      List<LogSegment> segments,
+      LogSummary summary,
+      long lastTimeMillis,
+      long initialBytes) {
+    BackupManifest toManifest() {
       return new BackupManifest(
           backupId,
           clusterId,
-          LogIds.LEGACY,
+          logId,
           shardCount,
           checkpoints,
           checkpointBytes,
           segments,
-          LogSummary.createForTimes(manifestOffset, firstTimeMillis, lastTimeMillis),
+          summary,
           lastTimeMillis,
-          0);
+          initialBytes,
+          Witness.NONE,
+          /* endsInRestore= */ false);
     }
   }
 
@@ -125,7 +161,9 @@ public record BackupManifest(
         segments,
         newSummary,
         lastTimeMillis,
-        initialBytes);
+        initialBytes,
+        witness,
+        endsInRestore);
   }
 
   BackupRange getRange() {

@@ -94,10 +94,16 @@ public final class BackupSeries {
     return generations;
   }
 
-  /** Returns what {@code generations} cover together. Between two ranges, the log is missing. */
+  /**
+   * Returns what {@code generations} cover together. Between two ranges, the log is missing. A
+   * generation counts only once the restore that it copies has ended.
+   */
   public static List<BackupRange> mergeRanges(List<Generation> generations) {
     List<BackupRange> ranges = new ArrayList<>();
     for (Generation generation : generations) {
+      if (generation.manifest().endsInRestore()) {
+        continue;
+      }
       BackupRange next = generation.manifest().getRange();
       if (!ranges.isEmpty() && ranges.getLast().containsPosition(next.firstPosition())) {
         BackupRange last = ranges.removeLast();

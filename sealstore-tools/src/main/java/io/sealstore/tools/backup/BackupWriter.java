@@ -7,7 +7,6 @@ import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
-import io.sealstore.tools.backup.LogConnection.TrimmedException;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transaction.format.BatchEntry;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +91,8 @@ final class BackupWriter implements Closeable {
     if (previous != null) {
       currentEnd.checkLog(directory, previous, config.cluster().clusterId());
       directory.checkFileSizes(previous);
+    } else {
+      directory.createUnfinishedMarker();
     }
     var log = new LogConnection(config, currentEnd.logId());
     try {
@@ -102,35 +102,6 @@ final class BackupWriter implements Closeable {
     } catch (IOException | InterruptedException | RuntimeException e) {
       log.close();
       throw e;
-    }
-  }
-
-  /**
-   * Compares the last entry of a backup with the log's. If the log has trimmed it, only {@code end}
-   * can identify the log.
-   */
-  static void checkLastEntry(
-      ClientConfig config, BackupDirectory directory, BackupManifest manifest, LogEnd end)
-      throws IOException, InterruptedException {
-    long lastOffset = manifest.getLastOffset();
-    if (lastOffset < Layout.FIRST_OFFSET) {
-      return;
-    }
-    var isFirstEntry = new AtomicBoolean(true);
-    try (var log = new LogConnection(config, manifest.logId())) {
-      log.startCopy(
-          lastOffset,
-          BATCH_TAGS,
-          (offset, entry) -> {
-            if (isFirstEntry.getAndSet(false)) {
-              checkFingerprint(directory, manifest, offset, computeFingerprint(entry));
-            }
-          });
-      log.waitForOffset(lastOffset);
-    } catch (TrimmedException _) {
-      if (end.mayBeLegacyRestoreAfter(manifest)) {
-        throw directory.createForeignLogException(manifest.clusterId());
-      }
     }
   }
 
@@ -178,7 +149,6 @@ final class BackupWriter implements Closeable {
   BackupManifest commitThrough(LogEnd end) throws IOException, InterruptedException {
     BackupManifest manifest = syncThrough(end);
     directory.writeManifest(manifest);
-    directory.createCompletionMarker();
     return manifest;
   }
 
@@ -252,7 +222,9 @@ final class BackupWriter implements Closeable {
         segments,
         endSummary,
         end.timeMillis(),
-        initialBytes);
+        initialBytes,
+        end.witness(),
+        end.isInRestore());
   }
 
   private long getCheckpointBytes() {
@@ -263,7 +235,7 @@ final class BackupWriter implements Closeable {
     return Objects.requireNonNull(previous).getLastOffset();
   }
 
-  /** The last offset of a backup is read again, because all logs of version 0.2.0 have one id. */
+  /** The last offset of a backup is read again, because a manifest of version 3 has no witness. */
   private static void checkFingerprint(
       BackupDirectory directory, BackupManifest manifest, long offset, long fingerprint)
       throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.backup.BackupSeries.Generation;
@@ -162,12 +163,11 @@ public final class ContinuousBackup {
           }
         }
       }
-      LogEnd end = fetchEnd();
+      LogEnd end = fetchEnd(newest == null ? Witness.NONE : newest.manifest().witness());
       hasReachedCluster = true;
       // The deletions follow the checks, and precede the first write because the disk may be full.
       if (newest != null) {
         end.checkLog(newest.directory(), newest.manifest(), config.cluster().clusterId());
-        BackupWriter.checkLastEntry(config, newest.directory(), newest.manifest(), end);
         deleteObsoleteGenerations(newest.manifest().lastTimeMillis(), newest.manifest().summary());
       }
       series.deleteIncompleteGenerations();
@@ -176,7 +176,7 @@ public final class ContinuousBackup {
               continuedDirectory == null ? series.createGeneration() : continuedDirectory, end);
       do {
         LogEnd previousEnd = end;
-        end = fetchEnd();
+        end = fetchEnd(previousEnd.witness());
         BackupWriter writer = requireNonNull(current);
         BackupManifest manifest;
         try {
@@ -194,7 +194,12 @@ public final class ContinuousBackup {
         }
         if (System.nanoTime() - nextReportNanos >= 0) {
           nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
-          progress.printLine("directory=" + writer.getDirectory() + " has " + manifest.getRange());
+          progress.printLine(
+              "directory="
+                  + writer.getDirectory()
+                  + (manifest.endsInRestore()
+                      ? " ends in an incomplete restore"
+                      : " has " + manifest.getRange()));
         }
         Thread.sleep(SYNC_INTERVAL);
       } while (reloadConfig(config).cluster().equals(config.cluster()));
@@ -248,9 +253,11 @@ public final class ContinuousBackup {
           > settings.computeMaxGenerationBytes(manifest.checkpointBytes(), manifest.initialBytes());
     }
 
-    private LogEnd fetchEnd() throws UnavailableException, InterruptedException {
+    private LogEnd fetchEnd(Witness previousWitness) throws IOException, InterruptedException {
       try {
-        return LogEnd.fetchEnd(client, admin);
+        return LogEnd.fetchEnd(client, admin, previousWitness);
+      } catch (LogEnd.LostCommitsException e) {
+        throw e;
       } catch (IOException | SealstoreException e) {
         throw new UnavailableException(String.valueOf(e.getMessage()), e);
       }

@@ -1,28 +1,72 @@
 package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.Witness;
+import io.sealstore.protocol.message.AdminMessage.WitnessReply;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.io.IOException;
-import java.time.Instant;
 
 /**
  * A position that includes every commit that was acknowledged until {@code timeMillis}. That is the
  * cluster's time, like commit times, so the clock of this host affects no restore.
+ *
+ * @param witness covers the position (rule 16)
+ * @param isInRestore whether the position may lie within an incomplete restore
  */
-record LogEnd(long timeMillis, ClusterDigests digests, long logId) {
-  static LogEnd fetchEnd(SealstoreClient client, ClusterAdmin admin)
+record LogEnd(
+    long timeMillis, ClusterDigests digests, long logId, Witness witness, boolean isInRestore) {
+  /** The log lacks commits that an earlier end had. */
+  static final class LostCommitsException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    LostCommitsException(Witness witness) {
+      super(
+          "the cluster has lost commits: this backup has witnessed position=%d, which its log lacks; keep the backup for a restore, and run 'sealstore status'"
+              .formatted(Position.getSnapshotAt(witness.offset())));
+    }
+  }
+
+  /** {@code previousWitness} is that of the end that the result will follow in a backup. */
+  static LogEnd fetchEnd(SealstoreClient client, ClusterAdmin admin, Witness previousWitness)
       throws IOException, InterruptedException {
+    // After a loss, the gateways refuse the client. The second exchange detects one during this
+    // call.
+    var _ = exchangeWitness(admin, previousWitness);
     long timeMillis = admin.fetchTimeMillis();
+    boolean wasInRestore = detectRestore(client);
     ClusterDigests digests = ClusterDigests.fetchDigests(admin, client.fetchLatestPosition());
+    boolean isInRestore = wasInRestore || detectRestore(client);
+    Witness witness = exchangeWitness(admin, previousWitness);
     // The id is read last, so it reveals a cluster that was created anew during this call.
     long logId = admin.fetchLayout().logId();
     if (logId == LogIds.NONE) {
       throw new IOException("no layout server that answers knows a log");
     }
-    return new LogEnd(timeMillis, digests, logId);
+    return new LogEnd(timeMillis, digests, logId, witness, isInRestore);
+  }
+
+  private static Witness exchangeWitness(ClusterAdmin admin, Witness witness) throws IOException {
+    WitnessReply reply = admin.exchangeWitness(witness);
+    if (reply.isLost()) {
+      throw new LostCommitsException(witness);
+    }
+    return reply.witness();
+  }
+
+  private static boolean detectRestore(SealstoreClient client) {
+    try {
+      var _ = client.runReadOnly(transaction -> transaction.getCounter(RestoreFence.COUNTER_NAME));
+      return false;
+    } catch (NotAppliedException e) {
+      if (e.getReason() != NotAppliedException.Reason.INVALID_REQUEST) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   /** Throws unless the backup in {@code directory} is one of this log. */
@@ -33,22 +77,6 @@ record LogEnd(long timeMillis, ClusterDigests digests, long logId) {
         || manifest.getLastPosition() > getPosition()) {
       throw directory.createForeignLogException(manifest.clusterId());
     }
-  }
-
-  /**
-   * All logs of version 0.2.0 have one id. Returns whether this is one, and has passed the offset
-   * at which a restore after the end of {@code manifest} would have started it.
-   */
-  boolean mayBeLegacyRestoreAfter(BackupManifest manifest) {
-    if (logId != LogIds.LEGACY) {
-      return false;
-    }
-    if (manifest.getLastPosition() < Layout.MIN_RESTORED_POSITION) {
-      return getPosition() >= Layout.MIN_RESTORED_POSITION;
-    }
-    long startOffset =
-        StartOffsets.convertToOffset(Instant.ofEpochMilli(manifest.lastTimeMillis()));
-    return manifest.getLastOffset() < startOffset && startOffset <= digests.offset();
   }
 
   long getPosition() {

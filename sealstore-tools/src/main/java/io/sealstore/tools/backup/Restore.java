@@ -65,12 +65,14 @@ public final class Restore {
         var replay =
             new BackupReplay(
                 point.generation().directory(), point.generation().manifest(), settings, progress);
-        if (start == null) {
+        var takeover = new RestoreTakeover(config, client, progress);
+        boolean isAwaited =
+            admin.fetchLayout().history().awaitsRestore() && !takeover.hasExclusiveFence();
+        if (start == null && !isAwaited) {
           watcher.releaseLease();
           // A damaged backup must not end a restore that still runs.
           var _ = replay.replayThrough(position, (_, _) -> {});
-          writer.requireFence(
-              new RestoreTakeover(config, client, progress).takeOverFence(settings));
+          writer.requireFence(takeover.takeOverFence(settings));
         }
         replay.replayThrough(
             position,
@@ -84,8 +86,10 @@ public final class Restore {
                         client.fetchLatestPosition().getOffset() + 1);
                 if (start != null) {
                   writer.requireFence(start.setFence());
-                  watcher.releaseLease();
+                } else if (isAwaited) {
+                  writer.requireFence(RestoreStart.setAwaitedFence(client));
                 }
+                watcher.releaseLease();
                 advanceOffsets(admin, writer, startOffset);
                 lastWritePosition.set(writer.changeFence(-basePosition).value());
               }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,7 @@ final class RestoreStart {
     this.firstTransaction = beginTransaction();
   }
 
-  /** Returns null if another restore is running or was interrupted. */
+  /** Returns null if the cluster awaits a restore, or if one is running or was interrupted. */
   static @Nullable RestoreStart beginInEmptyCluster(
       SealstoreClient client, ClusterAdmin admin, WriteWatcher watcher, String clusterId)
       throws IOException, InterruptedException {
@@ -75,7 +76,7 @@ final class RestoreStart {
 
   /** Returns the fence's first value, which replay limits to minus the record's position. */
   long setFence() throws IOException, InterruptedException {
-    long value = -random.nextLong(2, Position.pack(Layout.FIRST_OFFSET, 0));
+    long value = drawFenceValue();
     if (tryCommitFence(firstTransaction, value)) {
       return value;
     }
@@ -95,6 +96,20 @@ final class RestoreStart {
       reservation.releaseTurn().join();
     }
     throw createWriteFailure();
+  }
+
+  /** Like {@link #setFence}, in a cluster whose layout has excluded all clients so far. */
+  static long setAwaitedFence(SealstoreClient client) {
+    long value = drawFenceValue();
+    var _ =
+        client.commitConditionally(
+            Map.of(),
+            writes -> writes.addToCounter(RestoreFence.COUNTER_NAME, value, value, value));
+    return value;
+  }
+
+  private static long drawFenceValue() {
+    return -new SecureRandom().nextLong(2, Position.pack(Layout.FIRST_OFFSET, 0));
   }
 
   private Transaction beginTransaction() {

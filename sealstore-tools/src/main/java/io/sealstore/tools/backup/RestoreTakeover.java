@@ -28,7 +28,7 @@ record RestoreTakeover(ClientConfig config, SealstoreClient client, Progress pro
 
   /** Returns the new value of the fence, behind which the cluster is empty. */
   long takeOverFence(BackupReplay.Settings settings) throws IOException, InterruptedException {
-    if (!isFenceAtMost(MAX_EXCLUSIVE_FENCE)) {
+    if (!hasExclusiveFence()) {
       throw new IOException(
           "clusterId="
               + config.cluster().clusterId()
@@ -51,6 +51,10 @@ record RestoreTakeover(ClientConfig config, SealstoreClient client, Progress pro
       directory.deleteDirectory();
       return earlierValue - 1;
     }
+  }
+
+  boolean hasExclusiveFence() {
+    return isFenceAtMost(MAX_EXCLUSIVE_FENCE);
   }
 
   /** Bisects. If the fence changes meanwhile, the result is wrong and passes no bound. */

@@ -57,6 +57,7 @@ public final class LocalCluster {
   private final Path resizeMarker;
 
   private boolean isWarmUpEnabled;
+  private boolean isForRestore;
 
   public LocalCluster(Path directory) throws IOException {
     // Processes are recognized by their command line, so every spelling must give the same path.
@@ -76,6 +77,18 @@ public final class LocalCluster {
    */
   public void setWarmUpEnabled(boolean isEnabled) {
     isWarmUpEnabled = isEnabled;
+  }
+
+  /** Makes the next start create a cluster that serves no client before a restore, or fail. */
+  public void setForRestore(boolean isRestoreNext) {
+    isForRestore = isRestoreNext;
+  }
+
+  /** Returns whether the running cluster was created for a restore that has not begun. */
+  public boolean awaitsRestore() throws IOException {
+    try (var admin = openAdmin()) {
+      return admin.fetchLayout().history().awaitsRestore();
+    }
   }
 
   public NodeProcess getNodeProcess(String nodeId) {
@@ -181,13 +194,26 @@ public final class LocalCluster {
         launchNodes(config, admin);
         if (Files.exists(bootstrapMarker)) {
           progress.accept("Bootstrapping the cluster");
-          admin.bootstrapCluster(START_TIMEOUT);
+          admin.bootstrapCluster(START_TIMEOUT, isForRestore);
           DurableFiles.deleteFile(bootstrapMarker);
         }
         // An interrupted resize can leave buckets unserved until it continues.
         if (!Files.exists(resizeMarker)) {
           admin.waitUntilServing(START_TIMEOUT).forEach(progress);
         }
+      }
+      if (awaitsRestore()) {
+        if (!LocalTopology.fromConfig(config).equals(topology)) {
+          throw new IllegalArgumentException(
+              "dir="
+                  + directory
+                  + " holds a cluster that awaits a restore; change its shape afterwards");
+        }
+        return;
+      }
+      if (isForRestore) {
+        throw new IllegalArgumentException(
+            "dir=" + directory + " holds a cluster that awaits no restore; use a new directory");
       }
       if (Files.exists(resizeMarker) || !LocalTopology.fromConfig(config).equals(topology)) {
         // Before the marker, which would make every later start repeat the refused resize.

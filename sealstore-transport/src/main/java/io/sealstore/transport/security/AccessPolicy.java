@@ -25,6 +25,7 @@ public final class AccessPolicy {
           entry(AdminMessage.TimeRequest.class, READ_ONLY),
           entry(AdminMessage.TraceRequest.class, READ_ONLY),
           entry(AdminMessage.StatusRequest.class, READ_ONLY),
+          entry(AdminMessage.WitnessRequest.class, READ_ONLY),
           entry(AdminMessage.HotKeysRequest.class, READ_ONLY),
           entry(AdminMessage.KeyLookupRequest.class, READ_ONLY),
           // A cancellation is a CommitRequest too.
@@ -35,6 +36,7 @@ public final class AccessPolicy {
           entry(AdminMessage.BootstrapRequest.class, ADMIN),
           entry(AdminMessage.CheckpointRequest.class, ADMIN),
           entry(AdminMessage.DeclareLostRequest.class, ADMIN),
+          entry(AdminMessage.AcceptLossRequest.class, ADMIN),
           entry(AdminMessage.DrainRequest.class, ADMIN),
           entry(AdminMessage.ReloadRequest.class, ADMIN),
           entry(AdminMessage.RestartRequest.class, ADMIN),

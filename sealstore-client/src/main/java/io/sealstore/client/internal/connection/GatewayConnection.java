@@ -186,6 +186,9 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
 
   /** Counts a reply of either gateway. One that refuses quickly must not attract requests. */
   public void countReply(Peer sender, boolean isServed) {
+    if (isServed) {
+      registry.witnessKeeper.recordServedRequest(sender);
+    }
     if (gradualReturn != null && (isServed || isCurrent(sender))) {
       gradualReturn.recordReply(sender);
     } else {

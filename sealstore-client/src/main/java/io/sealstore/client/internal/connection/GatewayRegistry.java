@@ -31,6 +31,7 @@ public final class GatewayRegistry {
   final ClientHost host;
   final PauseAwareClock clock;
   final Counters counters;
+  final WitnessKeeper witnessKeeper;
   private final Map<Peer, PeerOwner> ownersByPeer = new LinkedHashMap<>();
   private List<String> gatewayIds;
 
@@ -40,6 +41,7 @@ public final class GatewayRegistry {
     this.host = host;
     this.clock = clock;
     this.gatewayIds = List.copyOf(gatewayIds);
+    this.witnessKeeper = new WitnessKeeper(environment, ownersByPeer::containsKey);
     Metrics metrics = environment.getMetrics();
     this.counters =
         new Counters(
@@ -67,6 +69,7 @@ public final class GatewayRegistry {
   Peer openPeer(String gatewayId, PeerOwner owner) {
     Peer peer = host.createPeer(gatewayId);
     ownersByPeer.put(peer, owner);
+    witnessKeeper.presentWitness(peer);
     return peer;
   }
 

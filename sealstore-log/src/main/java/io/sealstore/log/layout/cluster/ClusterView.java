@@ -35,6 +35,7 @@ public final class ClusterView {
   private final TopologyTracker topologies;
   private final LayoutTracker layouts;
   private final RecoveryQuorum recoveryQuorum = new RecoveryQuorum();
+  private final LayoutAmendments amendments = new LayoutAmendments();
   private final Map<String, Topology.Node> nodesById = new HashMap<>();
   private List<Topology.Node> layoutNodes = List.of();
   private Layout initialLayout = Layout.NONE;
@@ -80,6 +81,10 @@ public final class ClusterView {
 
   public RecoveryQuorum getRecoveryQuorum() {
     return recoveryQuorum;
+  }
+
+  public LayoutAmendments getAmendments() {
+    return amendments;
   }
 
   public boolean isDeclaredLost(String nodeId) {

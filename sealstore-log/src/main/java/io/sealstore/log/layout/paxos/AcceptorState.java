@@ -6,6 +6,8 @@ import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory;
+import io.sealstore.protocol.log.LogHistory.Timeline;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Segment;
@@ -23,7 +25,7 @@ public record AcceptorState(
     Ballot promisedBallot,
     Ballot acceptedBallot,
     Layout acceptedLayout) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   public static final AcceptorState EMPTY =
       new AcceptorState(new long[0], Layout.NONE, Ballot.NONE, Ballot.NONE, Layout.NONE);
 
@@ -70,11 +72,61 @@ public record AcceptorState(
     }
   }
 
+  /** The file of format version 2. */
+  public record Version2(
+      long[] startRecords,
+      LayoutVersion2 layout,
+      Ballot promisedBallot,
+      Ballot acceptedBallot,
+      LayoutVersion2 acceptedLayout) {
+    AcceptorState upgradeState() {
+      return new AcceptorState(
+          startRecords,
+          layout.upgradeLayout(),
+          promisedBallot,
+          acceptedBallot,
+          acceptedLayout.upgradeLayout());
+    }
+  }
+
+  /** A {@link Layout} in format version 2, in which an empty segment ends each timeline. */
+  public record LayoutVersion2(
+      long epoch,
+      int tolerance,
+      long startOffset,
+      long trimOffset,
+      Member sequencer,
+      Group layoutServers,
+      List<Group> stripes,
+      List<Segment> sealedSegments,
+      long logId) {
+    Layout upgradeLayout() {
+      LogHistory history = LogHistory.EMPTY;
+      for (Segment segment : sealedSegments) {
+        if (segment.isEmpty()) {
+          history = history.withTimeline(new Timeline(segment.epoch() + 1, 0, segment.endOffset()));
+        }
+      }
+      return new Layout(
+          epoch,
+          tolerance,
+          startOffset,
+          trimOffset,
+          sequencer,
+          layoutServers,
+          stripes,
+          sealedSegments.stream().filter(segment -> !segment.isEmpty()).toList(),
+          logId,
+          history);
+    }
+  }
+
   public static StateFile<AcceptorState> createFile(DiskOwner owner) {
     return new StateFile<>(
             "layout",
             new Envelope<>(AcceptorState.class, FORMAT_VERSION, owner)
-                .withEarlierVersion(1, Version1.class, Version1::upgradeState))
+                .withEarlierVersion(1, Version1.class, Version1::upgradeState)
+                .withEarlierVersion(2, Version2.class, Version2::upgradeState))
         .withSecondCopy();
   }
 

@@ -53,9 +53,6 @@ final class LayoutInvariants {
   private static void checkSegments(Layout layout) {
     long offset = layout.trimOffset();
     for (Segment segment : layout.sealedSegments()) {
-      if (segment.isEmpty()) {
-        continue;
-      }
       checkInvariant(
           Math.max(segment.startOffset(), layout.trimOffset()) == offset
               && segment.endOffset() > offset
@@ -74,7 +71,7 @@ final class LayoutInvariants {
 
   /** Only a trim changes a sealed segment (rule 6). */
   private static void checkUnchanged(Segment segment, Layout next) {
-    if (segment.isEmpty() || segment.endOffset() <= next.trimOffset()) {
+    if (segment.endOffset() <= next.trimOffset()) {
       return;
     }
     Segment kept = next.findSegment(segment.endOffset() - 1);

@@ -47,7 +47,6 @@ public final class Planner {
   private final FailureDetector detector;
 
   private final CandidateSelector selector;
-  private long minStartOffset;
 
   public Planner(
       ClusterView cluster,
@@ -75,9 +74,10 @@ public final class Planner {
     if (!isStoppingNodeWaiting() && current.getMembers().stream().anyMatch(this::isRestarting)) {
       return Optional.empty();
     }
-    if (cluster.getLayout().startOffset() < minStartOffset) {
+    Optional<String> amendment = findAmendment();
+    if (amendment.isPresent()) {
       return placeMembers(Urgency.DRAIN)
-          .map(next -> new Plan(Urgency.DRAIN, "a restore advances the offsets", next));
+          .map(next -> new Plan(Urgency.DRAIN, amendment.get(), next));
     }
     boolean isOperatorWaiting = isOperatorWaiting();
     return placeMembers(Urgency.REPAIR)
@@ -89,13 +89,8 @@ public final class Planner {
                 next));
   }
 
-  /** Makes the next epoch start at or above {@code offset}, unless the current one does. */
-  public void advanceStartOffset(long offset) {
-    minStartOffset = Math.max(minStartOffset, offset);
-  }
-
-  public long getMinStartOffset() {
-    return minStartOffset;
+  private Optional<String> findAmendment() {
+    return cluster.getAmendments().findPendingReason(cluster.getLayout());
   }
 
   public boolean isChangeUrgent() {
@@ -266,9 +261,7 @@ public final class Planner {
   }
 
   private boolean isOperatorWaiting() {
-    return selector.isDrainPending()
-        || cluster.getLayout().startOffset() < minStartOffset
-        || isStoppingNodeWaiting();
+    return selector.isDrainPending() || findAmendment().isPresent() || isStoppingNodeWaiting();
   }
 
   /** A stopping node delays its exit while it is the sequencer, or its group depends on it. */

@@ -334,10 +334,8 @@ final class Reconfiguration {
     Optional<Membership> membership =
         planner.placeMembers(plan.urgency(), plannedMembers::isConfirmed);
     if (membership.isPresent()) {
-      proposal =
-          Objects.requireNonNull(merge)
-              .createNextLayout(membership.get())
-              .withMinStartOffset(planner.getMinStartOffset());
+      Layout next = Objects.requireNonNull(merge).createNextLayout(membership.get());
+      proposal = cluster.getAmendments().amendLayout(next, environment.getSecretRandom());
       enterPhase(Phase.ACCEPTING);
     }
   }

@@ -4,6 +4,8 @@ import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.cluster.RecoveryQuorum;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory;
+import io.sealstore.protocol.log.LogHistory.Timeline;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import java.util.ArrayList;
@@ -28,9 +30,6 @@ final class SealMerge {
 
   private static final int RUN_FIELD_COUNT = 3;
 
-  /** They take 3 KB, so that a layout server's state with two layouts fits its reserve file. */
-  static final int MAX_EPOCH_END_COUNT = 100;
-
   private final Layout layout;
   private final int stripeCount;
   private final LongStream.Builder holes = LongStream.builder();
@@ -43,7 +42,7 @@ final class SealMerge {
   private final long[] markerOffsets;
   private final long[] noOpOffsets;
   private @Nullable Problem refusal;
-  private boolean keepsEpochEnd;
+  private boolean endsTimeline;
 
   /**
    * {@code repliesByStripe} holds the replies of the members of each stripe of {@code layout}.
@@ -91,9 +90,9 @@ final class SealMerge {
     return Optional.ofNullable(refusal);
   }
 
-  /** Makes later layouts state the end of this epoch, for a disk that knows more and returns. */
-  void keepEpochEnd() {
-    keepsEpochEnd = true;
+  /** Makes later layouts state the end of this epoch, for a disk or witness that knows more. */
+  void endTimeline() {
+    endsTimeline = true;
   }
 
   Layout createNextLayout(Membership membership) {
@@ -103,16 +102,15 @@ final class SealMerge {
     if (!sealedSegment.isEmpty()) {
       allSegments.add(sealedSegment);
     }
-    if (keepsEpochEnd) {
-      List<Segment> epochEnds = allSegments.stream().filter(Segment::isEmpty).toList();
-      if (epochEnds.size() >= MAX_EPOCH_END_COUNT) {
-        allSegments.remove(epochEnds.getFirst());
-      }
-      allSegments.add(Segment.ofEpochEnd(layout.epoch(), endOffset));
+    LogHistory history = layout.history();
+    if (endsTimeline || !layout.isBootstrapped()) {
+      history =
+          history.withTimeline(
+              new Timeline(layout.epoch() + 1, membership.sequencer().incarnation(), endOffset));
     }
     List<Segment> segments =
         allSegments.stream()
-            .filter(segment -> segment.isEmpty() || segment.endOffset() > trimOffset)
+            .filter(segment -> segment.endOffset() > trimOffset)
             .map(this::dropTrimmedNoOps)
             .toList();
     return new Layout(
@@ -127,7 +125,8 @@ final class SealMerge {
         // An incarnation is random, and a new log needs new ones of its layout servers.
         layout.isBootstrapped()
             ? layout.logId()
-            : membership.layoutServers().members().getFirst().incarnation());
+            : membership.layoutServers().members().getFirst().incarnation(),
+        history);
   }
 
   private Segment dropTrimmedNoOps(Segment segment) {

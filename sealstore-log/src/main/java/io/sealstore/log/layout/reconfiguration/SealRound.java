@@ -113,7 +113,7 @@ final class SealRound {
             witnessedOffset);
     if (!layout.stripes().stream()
         .allMatch(stripe -> RecoveryQuorum.hasNamedSealQuorum(layout, stripe, this::findReplier))) {
-      merge.keepEpochEnd();
+      merge.endTimeline();
     }
     return merge;
   }

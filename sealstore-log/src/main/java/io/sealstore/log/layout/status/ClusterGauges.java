@@ -18,6 +18,10 @@ public final class ClusterGauges {
         "1 if every group has 2f+1 live members, and all are repaired",
         () -> currentStatus.get().isFullyReplicated() ? 1 : 0);
     metrics.setGauge(
+        "cluster_commits_lost",
+        "1 if a witness proves a loss of acknowledged commits that no operator has accepted",
+        () -> currentStatus.get().layout().history().hasLoss() ? 1 : 0);
+    metrics.setGauge(
         "cluster_problems",
         "Problems that 'sealstore status' lists",
         () -> currentStatus.get().listAllProblems().size());

@@ -18,6 +18,7 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,7 @@ public final class StatusReporter {
     boolean isFullyReplicated = false;
     boolean isAvailable = false;
     if (layout.isBootstrapped()) {
+      Problem.findExclusion(layout.history()).ifPresent(problems::add);
       addLogOutages(layout, problems);
       addServingOutages(problems);
       addIncompleteRestore(problems);
@@ -106,7 +108,7 @@ public final class StatusReporter {
             .mapToLong(node -> node.health().trimOffset())
             .reduce(layout.trimOffset(), Math::max);
     return new ClusterStatus(
-        layout,
+        layout.withHistory(layout.history().withWitnessKey(LogHistory.NO_KEY)),
         isAvailable,
         isFullyReplicated,
         progress.getWatermark(),

@@ -6,6 +6,7 @@ import io.sealstore.log.Fixtures;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import java.util.ArrayList;
@@ -132,18 +133,18 @@ class SealMergeTest {
   @Test
   void keepsOnlyNewestEpochEnds() {
     Layout layout = LAYOUT;
-    for (int count = 0; count <= SealMerge.MAX_EPOCH_END_COUNT; count++) {
+    for (int count = 0; count <= LogHistory.MAX_TIMELINE_COUNT; count++) {
       var merge =
           new SealMerge(
               layout,
               List.of(List.of(createReply("a", 1, 0, new long[0]))),
               /* witnessedOffset= */ 1);
-      merge.keepEpochEnd();
+      merge.endTimeline();
       layout = createNextLayout(merge);
     }
 
-    assertThat(layout.sealedSegments())
-        .extracting(Segment::epoch)
+    assertThat(layout.history().timelines())
+        .extracting(timeline -> timeline.firstEpoch() - 1)
         .containsExactlyElementsOf(LongStream.range(2, layout.epoch()).boxed().toList());
   }
 

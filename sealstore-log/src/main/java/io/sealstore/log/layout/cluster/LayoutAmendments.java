@@ -1,0 +1,74 @@
+package io.sealstore.log.layout.cluster;
+
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory;
+import io.sealstore.protocol.log.Witness;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * What operators and gateways have asked one layout server to state in the next layout. It is not
+ * durable, so they repeat each request until a layout shows it.
+ */
+public final class LayoutAmendments {
+  private long minStartOffset;
+  private boolean isBootstrapForRestore;
+  private Witness reportedWitness = Witness.NONE;
+  private Witness acceptedWitness = Witness.NONE;
+
+  /** Makes the next epoch start at or above {@code offset}, unless the current one does. */
+  public void advanceStartOffset(long offset) {
+    minStartOffset = Math.max(minStartOffset, offset);
+  }
+
+  public void setBootstrapForRestore(boolean isForRestore) {
+    isBootstrapForRestore = isForRestore;
+  }
+
+  public void reportLoss(Witness lostWitness) {
+    reportedWitness = lostWitness;
+  }
+
+  public void acceptLoss(Witness lostWitness) {
+    acceptedWitness = lostWitness;
+  }
+
+  /** Returns why {@code layout} must be replaced, if a request is pending. */
+  public Optional<String> findPendingReason(Layout layout) {
+    if (isLossPending(layout.history())) {
+      return Optional.of("a witness proves a loss of commits");
+    }
+    if (isAcceptancePending(layout.history())) {
+      return Optional.of("an operator accepts a loss of commits");
+    }
+    return layout.startOffset() < minStartOffset
+        ? Optional.of("a restore advances the offsets")
+        : Optional.empty();
+  }
+
+  /** Returns {@code proposal} with the pending requests, and with a witness key if it has none. */
+  public Layout amendLayout(Layout proposal, RandomGenerator secretRandom) {
+    LogHistory history = proposal.history();
+    if (history.witnessKey() == LogHistory.NO_KEY) {
+      history = history.withWitnessKey(secretRandom.nextLong(1, Long.MAX_VALUE));
+    }
+    if (proposal.epoch() == 1) {
+      history = history.withAwaitedRestore(isBootstrapForRestore);
+    } else if (isLossPending(history)) {
+      history = history.withLoss(reportedWitness);
+    } else if (isAcceptancePending(history)) {
+      history = history.withAcceptedLoss();
+    }
+    return proposal.withHistory(history).withMinStartOffset(minStartOffset);
+  }
+
+  private boolean isLossPending(LogHistory history) {
+    return !history.hasLoss()
+        && history.lacksOffset(reportedWitness)
+        && history.isAuthentic(reportedWitness);
+  }
+
+  private boolean isAcceptancePending(LogHistory history) {
+    return history.hasLoss() && history.lostWitness().equals(acceptedWitness);
+  }
+}
