@@ -36,7 +36,7 @@ bool hasWitness;
 byte witnessEpoch, witnessId, witnessOffset, witnessLossCount, witnessSerial;
 bool isWitnessAccepted; /* used only by the properties */
 
-hidden byte loopIndex, foundIndex, lacksOffset;
+hidden byte loopIndex, foundIndex, lacksOffset, staleEpoch, staleTimelineCount;
 
 #define isWitnessLost (witnessOffset >= current.endOffset || current.serials[witnessOffset] != witnessSerial)
 
@@ -143,9 +143,11 @@ inline present_witness() {
   detect_loss()
 }
 
-/* WitnessService.sendReply, after a read barrier */
+/* WitnessService.sendReply, after a read barrier. Afterwards the client returns to the stale gateway. */
 inline exchange_witness() {
   current.endOffset > current.startOffsets[current.oldestIndex] ->
+  staleEpoch = gatewayEpoch;
+  staleTimelineCount = gatewayTimelineCount;
   adopt_layout();
   detect_loss();
   CHECK(presented_loss_is_detected,
@@ -167,7 +169,9 @@ inline exchange_witness() {
       fi
     }
   :: else
-  fi
+  fi;
+  gatewayEpoch = staleEpoch;
+  gatewayTimelineCount = staleTimelineCount
 }
 
 /* Without the key, a sender can name any timeline and offset, but cannot sign them. */

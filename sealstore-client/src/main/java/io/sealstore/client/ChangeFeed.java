@@ -42,12 +42,27 @@ public final class ChangeFeed {
 
   ChangeFeed(
       AsyncSealstoreClient client, TransactionOptions options, Position after, Set<String> tables) {
+    // Position 0 starts any log, and no other log accepts a position of a restored one.
+    this(
+        client,
+        options,
+        after,
+        after.value() != 0 && after.value() < Layout.MIN_RESTORED_POSITION
+            ? client.getLogId()
+            : LogIds.NONE,
+        tables);
+  }
+
+  ChangeFeed(
+      AsyncSealstoreClient client,
+      TransactionOptions options,
+      Position after,
+      long logId,
+      Set<String> tables) {
     this.client = client;
     this.options = options;
     this.position = after;
-    // Position 0 starts any log, and no other log accepts a position of a restored one.
-    boolean isAmbiguous = after.value() != 0 && after.value() < Layout.MIN_RESTORED_POSITION;
-    this.logId = isAmbiguous ? client.getLogId() : LogIds.NONE;
+    this.logId = logId;
     this.tables = Set.copyOf(tables);
   }
 

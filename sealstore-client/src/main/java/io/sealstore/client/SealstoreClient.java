@@ -6,6 +6,7 @@ import static io.sealstore.client.BlockingCalls.awaitCallRunningTasks;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.internal.transaction.BlockingStage;
+import io.sealstore.protocol.log.LogIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -254,6 +255,15 @@ public final class SealstoreClient implements AutoCloseable {
    */
   public ChangeFeed openChangeFeed(TransactionOptions options, Position after, Set<String> tables) {
     return new ChangeFeed(client, options, after, tables);
+  }
+
+  /**
+   * Returns a feed from a position that was stored with its {@linkplain ChangePage#logId log}. In a
+   * cluster that was created anew or restored since, it fails with {@code POSITION_TRIMMED}.
+   */
+  public ChangeFeed openChangeFeed(
+      TransactionOptions options, Position after, long logId, Set<String> tables) {
+    return new ChangeFeed(client.createClientForLog(logId), options, after, LogIds.NONE, tables);
   }
 
   /** Returns a position that is at or above that of every commit acknowledged before the call. */

@@ -10,6 +10,7 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -268,6 +270,38 @@ class FormerLogClientScenarioTest {
 
     assertThat(catchThrowable(() -> cluster.waitForResult(page)))
         .hasMessageContaining("POSITION_TRIMMED");
+  }
+
+  /** The new log reuses the version, as one does that is restored under clocks that are behind. */
+  @Test
+  void refusesReusedPositionsThatAreStoredWithTheirLogId() {
+    createLogAnew(0);
+    Consumer<WriteOperations> writer = writes -> writes.put(SEAT, new byte[1]);
+    Position position =
+        cluster.waitForResult(client.commitConditionally(OPTIONS, List.of(), writer)).position();
+    long logId = client.getLogId();
+    createLogAnew(0);
+    assertThat(
+            cluster
+                .waitForResult(client.commitConditionally(OPTIONS, List.of(), writer))
+                .position())
+        .isEqualTo(position);
+    List<Function<AsyncSealstoreClient, CompletableFuture<?>>> calls =
+        List.of(
+            caller -> caller.readChanges(OPTIONS, position, Set.of()),
+            caller ->
+                caller.runReadOnly(STALE_OPTIONS.withMinimumPosition(position), tx -> tx.get(SEAT)),
+            caller ->
+                caller.commitConditionally(
+                    OPTIONS, List.of(Precondition.ofVersion(SEAT, position.value())), writer));
+
+    for (var call : calls) {
+      var result = call.apply(cluster.connectClient().getApi().createClientForLog(logId));
+      assertThat(waitForFailure(result, NotAppliedException.class))
+          .hasMessageContaining("logId=" + logId);
+      cluster.waitForResult(
+          call.apply(cluster.connectClient().getApi().createClientForLog(client.getLogId())));
+    }
   }
 
   /** The paused gateway and reader hear no layout node, so they cannot learn of the new log. */

@@ -512,7 +512,9 @@ class BackupSeriesTest {
                     segment.end())),
             manifest.summary(),
             manifest.lastTimeMillis(),
-            manifest.initialBytes());
+            manifest.initialBytes(),
+            manifest.witness(),
+            manifest.endsInRestore());
     var envelope = new Envelope<>(BackupManifest.class, 3, new DiskOwner("", "backup"));
     DurableFiles.replaceFile(generation.resolve("manifest"), envelope.encode(changedManifest));
   }

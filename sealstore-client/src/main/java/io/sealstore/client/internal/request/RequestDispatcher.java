@@ -244,6 +244,13 @@ public final class RequestDispatcher {
     } else {
       addRequest(request, recentNanos + Timing.POLL_INTERVAL_NANOS);
       ClientMessage message = request.createMessage(request.getRequestId());
+      if (message instanceof CommitRequest commit
+          && !commit.conditions().isEmpty()
+          && isInOtherLog(request)) {
+        table.removeRequest(request);
+        failInOtherLog(request, Reason.INVALID_REQUEST);
+        return;
+      }
       Peer recipient = request.needsEveryStripe() ? peer : connection.selectRecipient(peer);
       request.transitionToInFlight(
           recipient, clock.getTickNanos(), message instanceof CommitRequest);
@@ -323,12 +330,31 @@ public final class RequestDispatcher {
       request.setThrottleable(refusal != null && refusal.reason() == Refusal.Reason.OVERLOADED);
       sendWaitingRequests(requester.throttle);
     }
-    if (refusal == null) {
+    // A feed's position can also lie beyond the end of the other log.
+    if (request.needsEveryStripe()
+        && (refusal == null || refusal.reason() == Refusal.Reason.INVALID_REQUEST)
+        && isInOtherLog(request)) {
+      failInOtherLog(request, Reason.POSITION_TRIMMED);
+    } else if (refusal == null) {
       requester.refillRetryBudget();
       request.handleReply(reply);
     } else {
       handleRefusal(request, refusal);
     }
+  }
+
+  private boolean isInOtherLog(Request request) {
+    long requiredLogId = request.requester.getRequiredLogId();
+    return LogIds.areConflicting(requiredLogId, environment.getLogId())
+        && !LogIds.matchesStoredId(requiredLogId, environment.getLogId());
+  }
+
+  private static void failInOtherLog(Request request, Reason reason) {
+    request.handleFailure(
+        reason,
+        "logId="
+            + request.requester.getRequiredLogId()
+            + " is not that of the cluster, which was created anew or restored");
   }
 
   private void handleRefusal(Request request, Refusal refusal) {

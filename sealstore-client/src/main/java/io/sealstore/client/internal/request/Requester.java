@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.request;
 
 import io.sealstore.client.internal.connection.GatewayConnection;
+import io.sealstore.protocol.log.LogIds;
 
 /** The origin of requests on a connection: one client, with its retry budget. */
 public abstract class Requester {
@@ -18,6 +19,11 @@ public abstract class Requester {
   protected Requester(GatewayConnection connection, Throttle throttle) {
     this.connection = connection;
     this.throttle = throttle;
+  }
+
+  /** Returns the only log whose positions the caller passes, or {@link LogIds#NONE} for any. */
+  protected long getRequiredLogId() {
+    return LogIds.NONE;
   }
 
   void refillRetryBudget() {

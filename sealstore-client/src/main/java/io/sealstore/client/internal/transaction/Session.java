@@ -107,7 +107,8 @@ abstract class Session extends Requester {
     freeSlots[freeSlotCount++] = slot;
   }
 
-  long getRequiredLogId() {
+  @Override
+  protected long getRequiredLogId() {
     return requiredLogId;
   }
 
