@@ -25,6 +25,9 @@ public final class Limits {
   /** Maximum time to live of a record, and maximum lifetime of an idempotency key. */
   public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
 
+  /** How far the deadline of an idempotency key can lie ahead of a call. */
+  public static final Duration MAX_TIME_TO_DEADLINE = Duration.ofDays(365);
+
   /** Maximum size of the result that is stored with an idempotency key. */
   public static final int MAX_STORED_RESULT_BYTES = 64 << 10;
 

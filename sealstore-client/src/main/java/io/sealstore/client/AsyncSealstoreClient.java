@@ -86,6 +86,13 @@ public interface AsyncSealstoreClient {
   CompletableFuture<String> createTransactionId(TransactionOptions options);
 
   /**
+   * Returns an id for all later calls with the idempotency key of {@code options}, in any process.
+   * {@link #resolveOutcome} and {@link IdempotencyKey#withKeyId} accept it. It is forgotten one
+   * lifetime from now, or at the key's deadline.
+   */
+  CompletableFuture<String> createKeyId(TransactionOptions options);
+
+  /**
    * Returns the reservation with {@code reservationId}, a random number that is not 0 and new for
    * each turn.
    */

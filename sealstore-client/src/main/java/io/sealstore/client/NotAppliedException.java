@@ -33,12 +33,14 @@ public final class NotAppliedException extends SealstoreException {
     DISK_FULL,
     /** A reader has no memory for a put or a new counter. Reads and other commits continue. */
     MEMORY_FULL,
-    /** A different request has committed with the idempotency key. */
+    /** A different request has used the idempotency key. */
     IDEMPOTENCY_KEY_REUSED,
     /** The client's identity lacks the access that the request needs. */
     PERMISSION_DENIED,
     /** The client was closed while no commit was in flight. */
-    CLOSED
+    CLOSED,
+    /** The idempotency key holds the refusal of another call of this request. */
+    ALREADY_REFUSED
   }
 
   private final Reason reason;
@@ -46,6 +48,7 @@ public final class NotAppliedException extends SealstoreException {
   private final transient @Nullable Key key;
   private final transient @Nullable List<FailedPrecondition> failedPreconditions;
   private transient @Nullable List<Retry> retries;
+  private byte @Nullable [] storedResult;
 
   /** Creates an exception whose message consists of all three arguments. */
   public NotAppliedException(Reason reason, @Nullable Key key, String detail) {
@@ -71,6 +74,21 @@ public final class NotAppliedException extends SealstoreException {
     this.detail = detail;
     this.key = key;
     this.failedPreconditions = failedPreconditions;
+  }
+
+  /** Creates the exception of {@link Reason#ALREADY_REFUSED}. */
+  public static NotAppliedException ofStoredRefusal(String detail, byte @Nullable [] storedResult) {
+    var failure = new NotAppliedException(Reason.ALREADY_REFUSED, null, detail);
+    failure.storedResult = storedResult;
+    return failure;
+  }
+
+  /**
+   * For {@link Reason#ALREADY_REFUSED}, returns what the function that wrote nothing has passed to
+   * {@link WriteOperations#setStoredResult}.
+   */
+  public Optional<byte[]> getStoredResult() {
+    return Optional.ofNullable(storedResult);
   }
 
   /** Returns a copy with {@code newRetries}, which must not be empty. */

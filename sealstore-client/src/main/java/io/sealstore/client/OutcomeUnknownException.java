@@ -1,13 +1,15 @@
 package io.sealstore.client;
 
 /**
- * A commit was sent but its verdict is not known. It may have taken effect, or may still. {@link
- * SealstoreClient#resolveOutcome} gives the definite answer.
+ * A commit was sent but its verdict is not known, or a request with a {@linkplain
+ * IdempotencyKey#withDeadline deadline} has no outcome yet. It may have taken effect, or may still.
+ * {@link SealstoreClient#resolveOutcome} gives the definite answer.
  */
 public final class OutcomeUnknownException extends SealstoreException {
   private static final long serialVersionUID = 1;
 
   private final String transactionId;
+  private final String detail;
   private final boolean isForgotten;
 
   /** Creates an exception whose message consists of both arguments. */
@@ -19,6 +21,7 @@ public final class OutcomeUnknownException extends SealstoreException {
   public OutcomeUnknownException(String transactionId, String detail, boolean isForgotten) {
     super("the outcome of transactionId=" + transactionId + " is unknown: " + detail);
     this.transactionId = transactionId;
+    this.detail = detail;
     this.isForgotten = isForgotten;
   }
 
@@ -27,9 +30,14 @@ public final class OutcomeUnknownException extends SealstoreException {
     return transactionId;
   }
 
+  /** Returns why the outcome is unknown. */
+  public String getDetail() {
+    return detail;
+  }
+
   /**
-   * Returns whether {@code resolveOutcome} found that the cluster has forgotten the transaction. It
-   * may have taken effect, but no longer can, and another lookup is useless.
+   * Returns whether the cluster has forgotten the transaction or its idempotency key. It may have
+   * taken effect, but no longer can, and another lookup is useless.
    */
   public boolean isForgotten() {
     return isForgotten;

@@ -21,10 +21,12 @@ import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.Transmission;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat of an idempotency key commits nothing, in a client that lacks the first call's id. */
 class RepeatScenarioTest {
@@ -149,10 +150,7 @@ class RepeatScenarioTest {
   void sendsAtMostTwoFencesForEachConcurrentRepeat() {
     int repeatCount = 50;
     var commitCount = new AtomicInteger();
-    cluster
-        .getNetwork()
-        .observeSends(
-            sent -> commitCount.addAndGet(sent.message() instanceof CommitRequest ? 1 : 0));
+    cluster.getNetwork().observeSends(sent -> commitCount.addAndGet(isAppend(sent) ? 1 : 0));
     var repeats =
         Stream.generate(() -> first.runTransaction(OPTIONS, _ -> completedFuture(false)))
             .limit(repeatCount)
@@ -189,6 +187,8 @@ class RepeatScenarioTest {
           if (sent.message() instanceof CommitRequest request
               && request.transaction().counterUpdates().isEmpty()) {
             appendedIds.add(request.transaction().id());
+          } else if (sent.message() instanceof CloseKeyRequest request) {
+            appendedIds.add(request.id());
           }
         });
     List<Precondition> preconditions = List.of(Precondition.ofPresence(SEAT));
@@ -261,13 +261,21 @@ class RepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "request-without-identity", withExceptions = AssertionError.class)
   void abortsRequestWithoutIdThatHttpServiceReadsAfterRefusal() {
-    refuseCall(Refusal.CONDITION_FAILED);
+    var options = OPTIONS.withIdempotencyKey(KEY.withStoredRefusal().withoutRepeatTracking());
+    List<Precondition> preconditions = List.of(Precondition.ofPresence(SEAT));
+    assertThat(
+            awaitFailure(
+                second.commitConditionally(options, preconditions, RepeatScenarioTest::addSale)))
+        .hasMessageContaining("CONDITION_FAILED");
 
     // The HTTP service starts the call only when it reads the delayed request.
-    assertThat(awaitFailure(sellConditionally(first, OPTIONS)))
-        .isInstanceOf(NotAppliedException.class);
+    assertThat(awaitFailure(sellConditionally(first, options)))
+        .isInstanceOf(NotAppliedException.class)
+        .hasMessageContaining("ALREADY_REFUSED");
+
+    cluster.runFor(KEY.lifetime().plusSeconds(2));
+    assertThat(awaitKind(sellConditionally(first, options))).isEqualTo(Kind.COMMITTED);
   }
 
   @ParameterizedTest
@@ -525,8 +533,11 @@ class RepeatScenarioTest {
   private MessageRule holdCommitsOfFirstClient() {
     return cluster
         .getNetwork()
-        .holdMessages(sent ->
-            sent.senderId().equals(firstClient.getId()) && sent.message() instanceof CommitRequest);
+        .holdMessages(sent -> sent.senderId().equals(firstClient.getId()) && isAppend(sent));
+  }
+
+  private static boolean isAppend(Transmission sent) {
+    return sent.message() instanceof CommitRequest || sent.message() instanceof CloseKeyRequest;
   }
 
   private boolean deleteKey() {

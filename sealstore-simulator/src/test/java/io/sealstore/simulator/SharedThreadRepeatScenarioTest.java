@@ -10,6 +10,9 @@ import io.sealstore.client.Precondition;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.internal.transaction.PrintableIds;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -22,8 +25,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Two clients of one thread use the same idempotency key while replies are lost. */
 class SharedThreadRepeatScenarioTest {
@@ -40,7 +41,7 @@ class SharedThreadRepeatScenarioTest {
 
   private final AsyncSealstoreClient first = cluster.connectClient().getApi();
   private final AsyncSealstoreClient second = first.createClientForLog(first.getLogId());
-  private final MessageRule replies = cluster.holdMessages(CommitReply.class);
+  private final MessageRule replies = holdReplies();
 
   @Test
   void remembersCommitAfterAnswerToOtherClient() {
@@ -67,7 +68,7 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  void reusesKeyOneLifetimeAfterOwnReportDespiteRepeatsOfOtherClient() {
+  void reusesKeyAfterOwnAnswerDespiteRepeatsOfOtherClient() {
     awaitUnknownId(sellSeat(first));
     cluster.runFor(Duration.ofSeconds(3));
     awaitUnknownId(sellSeat(second));
@@ -75,6 +76,7 @@ class SharedThreadRepeatScenarioTest {
     assertThat(cluster.waitForResult(sellSeat(second)).kind()).isEqualTo(Kind.DUPLICATE);
     cluster.runFor(Duration.ofSeconds(7));
 
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
     assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.COMMITTED);
   }
 
@@ -119,8 +121,10 @@ class SharedThreadRepeatScenarioTest {
     String saleId = awaitUnknownId(sellSeat(second));
     awaitUnknownId(refusedCall);
 
-    assertThat(awaitUnknownId(sellSeat(second))).isEqualTo(saleId);
-    assertThat(awaitUnknownId(sellSeat(second))).isEqualTo(saleId);
+    assertThat(PrintableIds.listRecordIds(awaitUnknownId(sellSeat(second))))
+        .containsExactly(saleId);
+    assertThat(PrintableIds.listRecordIds(awaitUnknownId(sellSeat(second))))
+        .containsExactly(saleId);
   }
 
   @ParameterizedTest
@@ -171,7 +175,7 @@ class SharedThreadRepeatScenarioTest {
     if (endsBeforeRepeat) {
       replies.releaseMessages();
       cluster.waitForResult(sale);
-      heldReplies = cluster.holdMessages(CommitReply.class);
+      heldReplies = holdReplies();
     }
 
     String repeatId = awaitUnknownId(sellSeat(first));
@@ -201,9 +205,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-repeat-after-key-expiry.md",
-      withExceptions = AssertionFailedError.class)
   void remembersCommitUntilEachOverlappingCallerHasAnswer() {
     var firstCall = sellSeat(first);
     awaitUnknownId(sellSeat(first));
@@ -215,13 +216,13 @@ class SharedThreadRepeatScenarioTest {
     cluster.runFor(Duration.ofSeconds(7));
 
     assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+    // The last unknown outcome was reported over one lifetime ago.
+    cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.COMMITTED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-repeat-after-key-expiry.md",
-      withExceptions = AssertionFailedError.class)
   void remembersCommitAfterAnswerToSequentialCallerOfSameClient() {
     awaitUnknownId(sellSeat(first));
     cluster.runFor(Duration.ofSeconds(3));
@@ -234,9 +235,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-repeat-after-key-expiry.md",
-      withExceptions = AssertionFailedError.class)
   void remembersAcknowledgedCommitOfOverlappingCaller() {
     var sale = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
     cluster.runFor(OPTIONS.timeout());
@@ -267,9 +265,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-id-names-earlier-payment.md",
-      withExceptions = AssertionFailedError.class)
   void omitsCommitWithDeletedKeyFromIdOfNewRequest() {
     var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
     cluster.runFor(OPTIONS.timeout().dividedBy(2));
@@ -278,7 +273,12 @@ class SharedThreadRepeatScenarioTest {
     replies.releaseMessages();
     cluster.waitForResult(sale);
     cluster.waitForResult(first.deleteIdempotencyKey(TransactionOptions.DEFAULT, "payment"));
-    MessageRule requests = cluster.holdMessages(CommitRequest.class);
+    MessageRule requests =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof CommitRequest
+                    || sent.message() instanceof CloseKeyRequest);
 
     String newRequestId = awaitUnknownId(sellSeat(first));
 
@@ -288,9 +288,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-future-timeout-omits-call.md",
-      withExceptions = AssertionFailedError.class)
   void resolvesCallWhoseFutureHasTimedOutByIdOfRepeat() {
     var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
     cluster.runFor(OPTIONS.timeout().dividedBy(2));
@@ -308,9 +305,6 @@ class SharedThreadRepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-answer-during-running-call-pays-twice.md",
-      withExceptions = AssertionFailedError.class)
   void remembersCommitForCallThatRunsDuringAnswer() {
     var sale = sellSeat(first);
     cluster.runFor(OPTIONS.timeout().dividedBy(2));
@@ -329,6 +323,55 @@ class SharedThreadRepeatScenarioTest {
     requests.dropMessages();
 
     assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.DUPLICATE);
+  }
+
+  @Test
+  void commitsNoRepeatThatIsDelayedBeyondLimit() {
+    MessageRule lostRequests = cluster.holdMessages(CommitRequest.class);
+    awaitUnknownId(sellSeat(first));
+    lostRequests.dropMessages();
+    replies.releaseMessages();
+    MessageRule delayedRequests =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof CommitRequest request
+                    && !request.transaction().isCancellation());
+
+    var repeat = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    cluster.runFor(Duration.ofSeconds(9));
+    delayedRequests.releaseMessages();
+
+    Throwable repeatFailure = cluster.waitForResult(repeat.handle((_, failure) -> failure));
+    assertThat(repeatFailure)
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class, unknown -> assertThat(unknown.isForgotten()).isTrue());
+    assertThat(
+            cluster.waitForResult(second.runReadOnly(tx -> tx.get(Key.of("seat", "17")))).value())
+        .isEmpty();
+  }
+
+  @Test
+  void commitsNoCallWithCompletedFutureAfterDenial() {
+    MessageRule requests = cluster.holdMessages(CommitRequest.class);
+    var sale = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    cluster.runFor(OPTIONS.timeout());
+    sale.completeExceptionally(new TimeoutException());
+    String repeatId = awaitUnknownId(sellSeat(first));
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, repeatId))).isEmpty();
+
+    requests.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.waitForResult(sellSeat(second)).kind()).isEqualTo(Kind.COMMITTED);
+  }
+
+  private MessageRule holdReplies() {
+    return cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.message() instanceof CommitReply || sent.message() instanceof CloseKeyReply);
   }
 
   private String awaitUnknownId(CompletableFuture<?> call) {

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -21,6 +22,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayDeque;
@@ -37,6 +39,7 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   public static final long SNAPSHOT = Position.getSnapshotAt(10);
   public static final long LATER_SNAPSHOT = Position.getSnapshotAt(20);
   public static final long POSITION = Position.pack(15, 3);
+  public static final long PASSED_MILLIS = 1_000_000;
 
   private record Timer(long dueNanos, Runnable task) {}
 
@@ -196,7 +199,12 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   public ReadRequest answerRead(long snapshot, VersionedValue... values) {
     ReadRequest request = receiveRequest(ReadRequest.class);
     assertThat(request.keys()).hasSameSizeAs(values);
-    sendReply(new ReadReply(request.requestId(), snapshot, List.of(values)));
+    sendReply(
+        new ReadReply(
+            request.requestId(),
+            snapshot,
+            List.of(values),
+            ReadTime.NONE.withPassedMillis(PASSED_MILLIS)));
     return request;
   }
 
@@ -211,15 +219,15 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
     return answerCommit(Verdict.COMMITTED, 0, true);
   }
 
-  /** Commits the fence of an idempotency key, after the read of its origin if it needs one. */
   public void acceptFence() {
-    if (isNextRequest(ReadRequest.class)) {
-      answerRead(SNAPSHOT);
-    }
-    assertThat(acceptCommit().transaction().mutations())
-        .singleElement()
-        .matches(
-            mutation -> mutation.isDelete() && Key.isInSystemTable(mutation.key().getEncoded(), 0));
+    assertThat(answerClosure(CloseKeyReply.Status.CLOSED, VersionedValue.ABSENT).isFence())
+        .isTrue();
+  }
+
+  public CloseKeyRequest answerClosure(CloseKeyReply.Status status, VersionedValue record) {
+    CloseKeyRequest request = receiveRequest(CloseKeyRequest.class);
+    sendReply(new CloseKeyReply(request.requestId(), status, POSITION, record));
+    return request;
   }
 
   public <M extends ClientMessage> M refuseRequest(Class<M> type, Refusal.Reason reason) {

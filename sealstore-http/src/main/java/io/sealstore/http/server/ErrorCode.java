@@ -34,7 +34,7 @@ public enum ErrorCode {
   static ErrorCode fromReason(NotAppliedException.Reason reason) {
     return switch (reason) {
       case CONFLICT, SNAPSHOT_TOO_OLD, CANCELLED -> CONFLICT;
-      case CONDITION_FAILED -> CONDITION_FAILED;
+      case CONDITION_FAILED, ALREADY_REFUSED -> CONDITION_FAILED;
       case OUT_OF_BOUNDS -> OUT_OF_BOUNDS;
       case IDEMPOTENCY_KEY_REUSED -> IDEMPOTENCY_KEY_REUSED;
       case OVERLOADED -> OVERLOADED;

@@ -12,15 +12,18 @@ import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.ReadTime;
+import io.sealstore.protocol.transaction.RequestKey;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TableRow;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -168,6 +171,48 @@ public sealed interface ClientMessage extends Message {
     /** Creates a reply without values. */
     public CommitReply(long requestId, Outcome outcome, boolean isFromLog) {
       this(requestId, outcome, isFromLog, 0, List.of(), List.of(), ReadTime.NONE);
+    }
+  }
+
+  /**
+   * Returns the outcome that is stored for {@code key}, or else aborts every commit that has read
+   * the key as unused (rule 9).
+   *
+   * @param id that of the record which the gateway may append. Each copy has a new one.
+   * @param refusal the value to store as the key's outcome, or empty for a fence
+   */
+  @WireId(32)
+  record CloseKeyRequest(
+      long requestId, Priority priority, TransactionId id, RequestKey key, byte[] refusal)
+      implements ClientMessage {
+    public CloseKeyRequest {
+      Limits.checkLimit("refusalBytes", refusal.length, Limits.MAX_VALUE_BYTES);
+    }
+
+    public boolean isFence() {
+      return refusal.length == 0;
+    }
+
+    /** Returns the write of an unused key's record. */
+    public Mutation createMutation() {
+      return isFence() ? Mutation.ofDelete(key.createRecordKey()) : key.createPut(refusal);
+    }
+  }
+
+  /** Has a released {@code position} at which {@code status} holds, or 0. */
+  @WireId(33)
+  record CloseKeyReply(long requestId, Status status, long position, VersionedValue record)
+      implements ClientMessage {
+    /** What the log has decided. */
+    public enum Status {
+      /** The key was unused, and the refusal or a fence has been written. */
+      CLOSED,
+      /** The key has the outcome in {@code record}. */
+      FOUND,
+      /** Log time has reached the request's deadline. */
+      FORGOTTEN,
+      /** Nothing, as after a conflict. Repeat the request. */
+      UNDECIDED
     }
   }
 

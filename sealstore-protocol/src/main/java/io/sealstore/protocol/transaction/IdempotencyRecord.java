@@ -21,15 +21,31 @@ import org.jspecify.annotations.Nullable;
  * value = u8 1, i64 clientMillis
  *       | u8 (flags:4, 2:4), [1: u40 fingerprint], [2: result]
  *       | u8 3
+ *       | u8 (flags:4, 4:4), [1: u40 fingerprint], u8 cause, [2: result]
  * </pre>
  *
  * A record of version 2 has an expiry time. Numbers are big-endian. With 40 bits of fingerprint,
  * the record of a key of 36 characters fits a block of 72 bytes.
  *
  * <p>A value of version 3 is a stored fence, which leaves the key unused. Only the first builds of
- * format 3 wrote it.
+ * format 3 wrote it. A value of version 4 is a stored refusal.
+ *
+ * @param refusal why the request was refused, or null if it has applied
  */
-public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
+public record IdempotencyRecord(
+    OptionalLong fingerprint, byte @Nullable [] result, @Nullable RefusalCause refusal) {
+  /** How the call ended that stored a refusal. The ordinal is stored. */
+  public enum RefusalCause {
+    NO_WRITES,
+    EXCEPTION,
+    CONDITION_FAILED,
+    OUT_OF_BOUNDS,
+    CONFLICT,
+    CANCELLED,
+    SNAPSHOT_TOO_OLD,
+    INVALID_REQUEST
+  }
+
   public static final int PARTITION_COUNT = 256;
 
   /** Never has a record, and is in no change feed. Its delete only makes a commit a deletion. */
@@ -38,6 +54,7 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
   private static final String TABLE_NAME = "idempotency";
   private static final byte FORMAT_VERSION = 2;
   private static final byte FENCE_VERSION = 3;
+  private static final byte REFUSAL_VERSION = 4;
   private static final int VERSION_MASK = 0xF;
   private static final int HAS_FINGERPRINT = 0x10;
   private static final int HAS_RESULT = 0x20;
@@ -46,9 +63,16 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
   private static final long VERSION_1_LIFETIME_MILLIS = Duration.ofHours(24).toMillis();
 
   /** Reduces {@code fingerprint} to the bits that are stored. */
-  public IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
+  public IdempotencyRecord(
+      OptionalLong fingerprint, byte @Nullable [] result, @Nullable RefusalCause refusal) {
     this.fingerprint = foldFingerprint(fingerprint);
     this.result = result;
+    this.refusal = refusal;
+  }
+
+  /** Creates the record of a request that has applied. */
+  public IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
+    this(fingerprint, result, null);
   }
 
   public static Key createKey(String idempotencyKey) {
@@ -88,12 +112,18 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
     return isFence(value) && key.getTable().equals(createKey("").getTable());
   }
 
+  /** Returns whether {@code record}, that of an idempotency key, holds a request's outcome. */
+  public static boolean isOutcome(VersionedValue record) {
+    return record.isPresent() && !isFence(record.value());
+  }
+
   /** Decodes a value that is not a fence. */
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the format.
   public static IdempotencyRecord decodeValue(byte[] value) {
     ByteBuffer input = ByteBuffer.wrap(value);
     byte flags = input.get();
     int version = flags & VERSION_MASK;
-    if (version != 1 && version != FORMAT_VERSION) {
+    if (version != 1 && version != FORMAT_VERSION && version != REFUSAL_VERSION) {
       throw new IllegalStateException("an idempotency record has the unknown version=" + version);
     }
     OptionalLong fingerprint =
@@ -102,22 +132,29 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
                 Byte.toUnsignedLong(input.get()) << Integer.SIZE
                     | Integer.toUnsignedLong(input.getInt()))
             : OptionalLong.empty();
+    RefusalCause refusal = version == REFUSAL_VERSION ? RefusalCause.values()[input.get()] : null;
     return new IdempotencyRecord(
         fingerprint,
         (flags & HAS_RESULT) != 0
             ? Arrays.copyOfRange(value, input.position(), value.length)
-            : null);
+            : null,
+        refusal);
   }
 
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the format.
   public byte[] encodeValue() {
     int flags = (fingerprint.isPresent() ? HAS_FINGERPRINT : 0) | (result != null ? HAS_RESULT : 0);
     ByteBuffer output =
         ByteBuffer.allocate(
             1
                 + (fingerprint.isPresent() ? FINGERPRINT_BYTES : 0)
+                + (refusal == null ? 0 : 1)
                 + (result == null ? 0 : result.length));
-    output.put((byte) (flags | FORMAT_VERSION));
+    output.put((byte) (flags | (refusal == null ? FORMAT_VERSION : REFUSAL_VERSION)));
     fingerprint.ifPresent(bits -> output.put((byte) (bits >>> Integer.SIZE)).putInt((int) bits));
+    if (refusal != null) {
+      output.put((byte) refusal.ordinal());
+    }
     return (result == null ? output : output.put(result)).array();
   }
 

@@ -9,6 +9,7 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
@@ -72,6 +73,7 @@ public final class ReplyOracle {
         verdicts.observeRequest(request);
       }
       case CommitReply reply -> checkOutcome(reply);
+      case CloseKeyRequest request -> verdicts.observeClosure(request);
       case Verdicts batch ->
           SAME_PREFIX.check(
               batch.outcomes().equals(verdicts.findOutcomes(batch.offset(), batch.batchId())),

@@ -6,12 +6,15 @@ import static io.sealstore.simulator.runtime.Property.SERIALIZABILITY;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
@@ -50,6 +53,7 @@ public final class VerdictOracle {
   private final ExpiryOracle expiries;
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
   private final Map<TransactionId, CommitRequest> requests = new HashMap<>();
+  private final Map<TransactionId, CloseKeyRequest> closures = new HashMap<>();
   private final Map<TransactionId, Outcome> firstOutcomes = new HashMap<>();
   private final Map<TransactionId, Outcome> singleUseOutcomes = new HashMap<>();
   private final Set<TransactionId> forgottenIds = new HashSet<>();
@@ -112,6 +116,33 @@ public final class VerdictOracle {
       requests.putIfAbsent(request.transaction().id(), request);
       expiries.observeTransaction(request.transaction().id());
     }
+  }
+
+  void observeClosure(CloseKeyRequest request) {
+    closures.put(request.id(), request);
+    expiries.observeTransaction(request.id());
+  }
+
+  /** A gateway that closes a key reads and writes its record, or only tests its deadline. */
+  private @Nullable CommitRequest findRequest(RecordView record) {
+    CloseKeyRequest closure = closures.get(record.getId());
+    if (closure == null) {
+      return requests.get(record.getId());
+    }
+    Mutation write =
+        record.getReadStart() < record.getReadEnd()
+            ? closure.createMutation()
+            : Mutation.ofDelete(IdempotencyRecord.ABSENT_KEY);
+    var transaction =
+        new TransactionRecord(
+            closure.id(),
+            record.getOriginPosition(),
+            record.getSnapshot(),
+            closure.key().addDeadline(ReadSet.EMPTY),
+            List.of(write),
+            List.of());
+    return new CommitRequest(
+        0, closure.priority(), /* isResubmission= */ false, transaction, List.of());
   }
 
   public void applyDecision(LogOracle.Decision decision) {
@@ -187,7 +218,7 @@ public final class VerdictOracle {
   }
 
   private void checkFirstVerdict(RecordView record, long position, Outcome outcome) {
-    CommitRequest request = requests.get(record.getId());
+    CommitRequest request = findRequest(record);
     Verdict expected;
     if (record.isCancellation()) {
       expected = Verdict.CANCELLED;

@@ -11,6 +11,8 @@ import static java.util.Objects.requireNonNull;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -18,21 +20,28 @@ import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.simulator.oracle.StateModel;
 import io.sealstore.simulator.oracle.VerdictOracle;
 import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.Transmission;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what the client API returned against the log: values, outcomes and real-time order. */
 final class HistoryOracle {
-  private record ClientKey(String clientId, String idempotencyKeyName) {
+  private record ClientKey(String clientId, String idempotencyKeyName, OptionalLong fingerprint) {
     ClientKey(Operation operation) {
-      this(operation.clientId, requireNonNull(operation.idempotencyKey).name());
+      this(
+          operation.clientId,
+          requireNonNull(operation.idempotencyKey).name(),
+          requireNonNull(operation.idempotencyKey).fingerprint());
     }
   }
 
@@ -42,7 +51,11 @@ final class HistoryOracle {
   private final Map<String, Long> highestPositionsByClient = new HashMap<>();
   private final Map<String, List<Key>> lastWrittenKeysByClient = new HashMap<>();
   private final Map<ClientKey, Long> lastUnknownReportNanos = new HashMap<>();
+  private final Set<ClientKey> unansweredKeys = new HashSet<>();
+  private final Map<ClientKey, Long> maxLifetimeNanos = new HashMap<>();
   private final List<Operation> abandonedOperations = new ArrayList<>();
+  private final Set<Operation> repeats = new HashSet<>();
+  private final Map<String, Long> lastOperationIdsAtLimit = new HashMap<>();
   private long highestPosition;
   private long operationCount;
 
@@ -58,15 +71,27 @@ final class HistoryOracle {
       long startNanos) {
     long ownPosition = highestPositionsByClient.getOrDefault(clientId, 0L);
     long minimumPosition = allowsStaleReads ? ownPosition : highestPosition;
-    return new Operation(
-        ++operationCount,
-        clientId,
-        allowsStaleReads,
-        minimumPosition,
-        ownPosition,
-        idempotencyKey,
-        startNanos,
-        abandonedOperations.size());
+    var operation =
+        new Operation(
+            ++operationCount,
+            clientId,
+            allowsStaleReads,
+            minimumPosition,
+            ownPosition,
+            idempotencyKey,
+            startNanos,
+            abandonedOperations.size());
+    if (idempotencyKey != null) {
+      var key = new ClientKey(operation);
+      long lifetimeNanos =
+          maxLifetimeNanos.merge(key, idempotencyKey.lifetime().toNanos(), Math::max);
+      Long reportNanos = lastUnknownReportNanos.get(key);
+      if (reportNanos != null
+          && (unansweredKeys.contains(key) || startNanos - reportNanos < lifetimeNanos)) {
+        repeats.add(operation);
+      }
+    }
+    return operation;
   }
 
   Attempt beginAttempt(Operation operation) {
@@ -82,7 +107,7 @@ final class HistoryOracle {
   /**
    * Returns the attempt that has written {@code record}, unless it puts no value of the workload.
    */
-  Optional<Attempt> findAttempt(TransactionRecord record) {
+  private Optional<Attempt> findAttempt(TransactionRecord record) {
     return record.mutations().stream()
         .filter(write -> write.key().getTable().equals(KeySpace.TABLE) && !write.isDelete())
         .findFirst()
@@ -126,7 +151,7 @@ final class HistoryOracle {
     operation.isReportedNotApplied = true;
   }
 
-  void reportDuplicate(Operation operation, long position, byte[] storedResult, long nowNanos) {
+  void reportDuplicate(Operation operation, long position, byte[] storedResult) {
     reportNotApplied(operation);
     Operation first = operationsByPosition.get(position);
     EXACTLY_ONCE.check(
@@ -140,12 +165,13 @@ final class HistoryOracle {
     Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
     getOrderProperty(operation)
         .check(
-            isRepeatOfUnknown(requireNonNull(first), operation, nowNanos)
+            (repeats.contains(operation) && hasLimitPassed(operation))
                 || model.hasStateSince(
                     operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
             operation,
             new Position(position));
+    unansweredKeys.remove(new ClientKey(operation));
     recordResult(operation, position);
   }
 
@@ -153,21 +179,27 @@ final class HistoryOracle {
   void reportUnknown(Operation operation, long nowNanos) {
     if (operation.idempotencyKey != null) {
       lastUnknownReportNanos.put(new ClientKey(operation), nowNanos);
+      unansweredKeys.add(new ClientKey(operation));
       abandonedOperations.add(operation);
     }
   }
 
-  /**
-   * A client outlasts the expiry of a key only for repeats less than its lifetime apart, and only
-   * once the key can have expired.
-   */
-  private boolean isRepeatOfUnknown(Operation first, Operation repeat, long nowNanos) {
-    long lifetimeNanos = requireNonNull(first.idempotencyKey).lifetime().toNanos();
-    return first.isReportedUnknown
-        && first.clientId.equals(repeat.clientId)
-        && nowNanos - first.startNanos >= lifetimeNanos
-        && repeat.startNanos - requireNonNull(lastUnknownReportNanos.get(new ClientKey(first)))
-            < lifetimeNanos;
+  /** A call that overlaps another one of its request shares that one's limit. */
+  void reportOverlap(Operation operation) {
+    repeats.add(operation);
+  }
+
+  void observeSend(Transmission sent) {
+    if ((sent.message() instanceof CloseKeyReply closure
+            && closure.status() == CloseKeyReply.Status.FORGOTTEN)
+        || (sent.message() instanceof CommitReply reply && reply.outcome().isPastDeadline())) {
+      lastOperationIdsAtLimit.put(sent.receiverId(), operationCount);
+    }
+  }
+
+  /** A client outlasts the expiry of a key only once the log has found its limit passed. */
+  private boolean hasLimitPassed(Operation repeat) {
+    return lastOperationIdsAtLimit.getOrDefault(repeat.clientId, 0L) >= repeat.id;
   }
 
   /** {@code repeat} has failed with the transaction id of {@code first}. */

@@ -50,7 +50,6 @@ public final class Workload {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final HistoryOracle history;
-  private final JoinedIdOracle joinedIds;
   private final OperationRunner runner;
   private final Deleter deleter;
   private final FeedSubscriber feed;
@@ -71,8 +70,7 @@ public final class Workload {
     this.simulation = cluster.getSimulation();
     this.random = simulation.getRandom();
     this.history = new HistoryOracle(cluster.getVerdictOracle());
-    this.joinedIds = new JoinedIdOracle(history, unknownOperationsById, openOperations);
-    cluster.getNetwork().observeSends(joinedIds::observeSend);
+    cluster.getNetwork().observeSends(history::observeSend);
     var keys = new KeySpace(simulation);
     this.runner =
         new OperationRunner(simulation, cluster.getVerdictOracle().getModel(), history, keys);
@@ -229,6 +227,13 @@ public final class Workload {
     if (simulation.isTracing()) {
       simulation.writeTrace("begin " + operation + " " + kind + " " + options);
     }
+    for (Operation other : openOperations) {
+      if (options.idempotencyKey() != null
+          && other.isRunning()
+          && other.hasSameClientAndKey(operation)) {
+        history.reportOverlap(operation);
+      }
+    }
     openOperations.add(operation);
     return runner
         .startOperation(kind, client.getApi(), options, operation)
@@ -266,7 +271,7 @@ public final class Workload {
       history.reportUnknown(operation, nowNanos);
     }
     switch (cause) {
-      case null -> handleSuccess(operation, result, nowNanos);
+      case null -> handleSuccess(operation, result);
       case DeclinedException _ -> {
         history.reportDeclined(operation);
         endOperation(operation, "declined");
@@ -288,9 +293,17 @@ public final class Workload {
         endOperation(operation, "not_applied_" + notApplied.getReason());
       }
       case OutcomeUnknownException unknown
-          when unknownOperationsById.containsKey(
-              PrintableIds.splitId(unknown.getTransactionId()).get(0)) -> {
-        joinedIds.checkIds(operation, PrintableIds.splitId(unknown.getTransactionId()));
+          when !PrintableIds.listRecordIds(unknown.getTransactionId())
+              .contains(unknown.getTransactionId()) -> {
+        history.reportNotApplied(operation);
+        for (String id : PrintableIds.listRecordIds(unknown.getTransactionId())) {
+          Operation first = unknownOperationsById.get(id);
+          if (first == null) {
+            throw Property.EXACTLY_ONCE.createViolation(
+                operation + " has failed with transactionId=" + id + " of no unknown outcome");
+          }
+          history.reportUndecidedRepeat(operation, first);
+        }
         endOperation(operation, "earlier_outcome_unknown");
       }
       case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());
@@ -298,7 +311,7 @@ public final class Workload {
     }
   }
 
-  private void handleSuccess(Operation operation, TransactionResult<?> result, long nowNanos) {
+  private void handleSuccess(Operation operation, TransactionResult<?> result) {
     long position = result.position().value();
     switch (result.kind()) {
       case COMMITTED -> {
@@ -307,8 +320,7 @@ public final class Workload {
       }
       case READ_ONLY -> history.reportReadOnly(operation, position);
       case DUPLICATE ->
-          history.reportDuplicate(
-              operation, position, result.storedResult().orElseThrow(), nowNanos);
+          history.reportDuplicate(operation, position, result.storedResult().orElseThrow());
     }
     endOperation(operation, result.kind().name());
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -132,6 +133,7 @@ record ClientCall(
                   page.commitTimesMillis());
           case CommitReply conflict -> conflict;
           case ReserveReply decision -> decision;
+          case CloseKeyReply decision -> decision;
           case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });

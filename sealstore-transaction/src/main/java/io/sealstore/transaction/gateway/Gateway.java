@@ -10,6 +10,7 @@ import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
@@ -25,6 +26,7 @@ import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
+import io.sealstore.transaction.gateway.request.KeyCloser;
 import io.sealstore.transaction.gateway.request.RequestContext;
 import io.sealstore.transaction.time.ClusterClock;
 import java.util.List;
@@ -85,6 +87,7 @@ public final class Gateway {
     environment.addMessageHandler(ChangeRequest.class, this::handleChangeRequest);
     environment.addMessageHandler(ValidateRequest.class, this::handleValidateRequest);
     environment.addMessageHandler(CommitRequest.class, this::handleCommitRequest);
+    environment.addMessageHandler(CloseKeyRequest.class, this::handleCloseKeyRequest);
     environment.addMessageHandler(Ping.class, this::handlePing);
     environment.addFlushHandler(FlushStage.AVAILABILITY, this::updateAvailability);
   }
@@ -260,6 +263,22 @@ public final class Gateway {
         request, batcher.backlog.estimateQueueNanos(request.transaction()));
   }
 
+  private void handleCloseKeyRequest(Peer client, CloseKeyRequest request) {
+    ClientSession session = admission.getSession(client);
+    // A duplicate that the network made would append a different record under the same id.
+    if (!session.isNewCommit(request.requestId())) {
+      return;
+    }
+    long sizeBytes =
+        AdmissionControl.getKeyBytes(request.key().createRecordKey()) + request.refusal().length;
+    ClientCall call =
+        admission.admitRequest(
+            session, Kind.COMMIT, request.requestId(), request.priority(), true, sizeBytes);
+    if (call != null) {
+      new KeyCloser(new CallContext(call, request.priority()), request).closeKey();
+    }
+  }
+
   private void handlePing(Peer client, Ping ping) {
     admission.sendWeights(admission.getSession(client), ping.requestId());
   }
@@ -292,7 +311,12 @@ public final class Gateway {
 
     @Override
     public void runCommit(CommitRequest request, Consumer<ClientMessage> onReply) {
-      Gateway.this.runCommit(call.createStep(onReply), request);
+      Refusal refusal = checkCapacity(request);
+      if (refusal == null) {
+        Gateway.this.runCommit(call.createStep(onReply), request);
+      } else {
+        onReply.accept(refusal);
+      }
     }
 
     @Override

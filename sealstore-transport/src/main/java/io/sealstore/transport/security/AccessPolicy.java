@@ -30,6 +30,7 @@ public final class AccessPolicy {
           entry(AdminMessage.KeyLookupRequest.class, READ_ONLY),
           // A cancellation is a CommitRequest too.
           entry(ClientMessage.CommitRequest.class, READ_WRITE),
+          entry(ClientMessage.CloseKeyRequest.class, READ_WRITE),
           entry(ClientMessage.ReserveRequest.class, READ_WRITE),
           entry(ClientMessage.UnreserveRequest.class, READ_WRITE),
           entry(AdminMessage.AdvanceRequest.class, ADMIN),

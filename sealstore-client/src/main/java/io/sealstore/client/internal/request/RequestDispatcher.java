@@ -9,6 +9,7 @@ import io.sealstore.client.internal.connection.GatewayConnection;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -83,6 +84,7 @@ public final class RequestDispatcher {
     environment.addMessageHandler(TableScanReply.class, this::handleReply);
     environment.addMessageHandler(ChangeReply.class, this::handleReply);
     environment.addMessageHandler(CommitReply.class, this::handleReply);
+    environment.addMessageHandler(CloseKeyReply.class, this::handleReply);
     environment.addMessageHandler(ValidateReply.class, this::handleReply);
     environment.addMessageHandler(ReserveReply.class, this::handleReply);
     environment.addMessageHandler(Refusal.class, this::handleReply);

@@ -58,9 +58,7 @@ final class CallerReservation implements AsyncReservation {
     if (idempotencyKey != null) {
       // The commit reads the key's record too, so fences must wait for it.
       conditions = new ArrayList<>(conditions);
-      conditions.add(
-          IdempotencyRecords.createUnusedCondition(
-              IdempotencyRecord.createKey(idempotencyKey.name())));
+      conditions.add(Condition.ofVersion(IdempotencyRecord.createKey(idempotencyKey.name()), 0));
     }
     Claim claim =
         Claims.createClaim(

@@ -8,6 +8,7 @@ import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Retry;
 import io.sealstore.client.internal.request.Request;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
@@ -29,6 +30,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +81,8 @@ final class Commit extends Request {
 
   private boolean isRefreshed;
 
-  /** The record that was sent, unless it is known to have no effect. */
-  private @Nullable TransactionRecord openRecord;
-
-  /** A later sequence in the slot would replace the row that a lookup needs. */
-  private boolean isSlotRetained;
-
-  private @Nullable RunningCall call;
+  /** Null without an idempotency key. */
+  private final @Nullable KeyedCall<?> keyedCall;
 
   /** The id that the caller has fixed, or null for one in a slot of the session. */
   private PrintableIds.@Nullable ParsedId fixedId;
@@ -97,20 +94,19 @@ final class Commit extends Request {
       long deadlineNanos,
       WriteBuffer writes,
       Contention contention,
+      @Nullable KeyedCall<?> keyedCall,
       Listener listener) {
     super(session, priority, deadlineNanos);
     this.session = session;
     this.writes = writes;
     this.contention = contention;
+    this.keyedCall = keyedCall;
     this.listener = listener;
   }
 
-  /** Makes this the last commit of {@code call}, which is null without an idempotency key. */
-  void bindCall(@Nullable RunningCall call) {
-    this.call = call;
-    if (call != null) {
-      call.setOpenIdSupplier(this::retainOpenId);
-    }
+  /** Keeps the record out of every log but {@code readLogId}, in which its conditions were read. */
+  void requireLog(long readLogId) {
+    logId = readLogId;
   }
 
   /** Commits without reads, if {@code conditions} hold. */
@@ -126,7 +122,7 @@ final class Commit extends Request {
     this.isBarrierFirst = isBarrierFirst;
     this.conditions = conditions;
     this.fixedId = id;
-    if (id.logId() == session.environment.getLogId()) {
+    if (id.logId() == session.environment.getLogId() && !needsStartTime()) {
       sendFixedRecord(id);
     } else {
       // The keyless read shows which log the cluster has now.
@@ -150,7 +146,7 @@ final class Commit extends Request {
     this.logId = logId;
     this.snapshot = snapshot;
     this.reads = reads;
-    if (ageNanos < RecentPosition.MAX_ORIGIN_AGE_NANOS) {
+    if (ageNanos < RecentPosition.MAX_ORIGIN_AGE_NANOS && !needsStartTime()) {
       sendRecord(snapshot);
     } else {
       // An origin below the client table's evicted position would make the verdict UNKNOWN.
@@ -158,13 +154,15 @@ final class Commit extends Request {
     }
   }
 
-  /** Returns the id of the record that has applied or may apply, or null, for a later lookup. */
-  private @Nullable String retainOpenId() {
-    if (openRecord == null) {
-      return null;
-    }
-    isSlotRetained = true;
-    return PrintableIds.formatId(openRecord, logId);
+  /** Returns the first condition of a commit with a key: no write follows its origin position. */
+  static Condition createUnusedCondition(Key recordKey) {
+    return Condition.ofAbsenceSince(recordKey, /* position= */ Long.MAX_VALUE);
+  }
+
+  static RuntimeException addRetries(RuntimeException failure, List<Retry> retries) {
+    return failure instanceof NotAppliedException notApplied && !retries.isEmpty()
+        ? notApplied.withRetries(retries)
+        : failure;
   }
 
   /** Returns the exception for an {@code OUT_OF_BOUNDS} or {@code MEMORY_FULL} outcome. */
@@ -237,7 +235,10 @@ final class Commit extends Request {
     }
     if (record == null) {
       long originPosition = ((ReadReply) message).snapshot();
-      session.recordRecentPosition(originPosition);
+      RecentPosition.PassedTime time = session.recordBarrier((ReadReply) message);
+      if (keyedCall != null) {
+        keyedCall.recordStart(time);
+      }
       if (fixedId == null) {
         sendRecord(originPosition);
       } else {
@@ -284,9 +285,6 @@ final class Commit extends Request {
       if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy()) {
         session.recordRecentPosition(
             Position.getSnapshotAt(Position.getOffset(outcome.position())));
-      }
-      if (outcome.verdict() == Verdict.COMMITTED && call != null) {
-        session.unresolvedCommits.recordCommit(call);
       }
       releaseSlot(record.id());
       if (canRefresh(reply)) {
@@ -343,9 +341,13 @@ final class Commit extends Request {
         && Arrays.stream(reads.keyHashes()).anyMatch(hash -> hash == reservedHash);
   }
 
+  private boolean needsStartTime() {
+    return keyedCall != null && keyedCall.needsStartTime();
+  }
+
   private void selectOrigin() {
     long recentPosition = session.recentPosition.getPosition(session.environment.getNanoTime());
-    if (recentPosition == NO_POSITION) {
+    if (recentPosition == NO_POSITION || needsStartTime()) {
       session.dispatcher.submitRequest(this);
     } else {
       sendRecord(recentPosition);
@@ -361,6 +363,11 @@ final class Commit extends Request {
   }
 
   private void sendRecord(long originPosition) {
+    if (keyedCall != null && keyedCall.isAbandoned()) {
+      listener.handleFailure(
+          new NotAppliedException(Reason.TIMEOUT, null, "the caller has completed the future"));
+      return;
+    }
     if (logId == LogIds.NONE) {
       logId = session.environment.getLogId();
     }
@@ -372,7 +379,7 @@ final class Commit extends Request {
               id,
               Math.max(originPosition, snapshot),
               snapshot == NO_POSITION ? originPosition : snapshot,
-              reads,
+              keyedCall == null ? reads : keyedCall.getRequestKey().addDeadline(reads),
               writes.getMutations(),
               writes.getCounterUpdates());
     } catch (IllegalArgumentException limitFailure) {
@@ -380,16 +387,25 @@ final class Commit extends Request {
       listener.handleFailure(limitFailure);
       return;
     }
-    openRecord = record;
-    conditions = IdempotencyRecords.bindOrigin(conditions, originPosition);
+    if (keyedCall != null && !conditions.isEmpty()) {
+      conditions = bindOrigin(conditions, originPosition);
+    }
     session.lastCommit.prepareCommit(id.sequence(), writes);
     forgetUnansweredCopies();
     session.dispatcher.submitRequest(this);
   }
 
+  /** Puts {@code originPosition} into the result of {@link #createUnusedCondition}. */
+  private static List<Condition> bindOrigin(List<Condition> conditions, long originPosition) {
+    List<Condition> boundConditions = new ArrayList<>(conditions);
+    if (conditions.get(0).kind() == Condition.Kind.ABSENT_SINCE) {
+      boundConditions.set(0, Condition.ofAbsenceSince(conditions.get(0).key(), originPosition));
+    }
+    return boundConditions;
+  }
+
   private void releaseSlot(TransactionId id) {
-    openRecord = null;
-    if (fixedId == null && !isSlotRetained) {
+    if (fixedId == null) {
       session.releaseSlot(id.slot());
     }
   }

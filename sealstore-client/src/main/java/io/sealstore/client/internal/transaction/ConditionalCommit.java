@@ -1,5 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
@@ -17,6 +19,7 @@ import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
@@ -27,15 +30,20 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Commits fixed writes if preconditions hold, which the readers compare. */
 final class ConditionalCommit implements Commit.Listener {
+  private static final Set<Reason> LOST_ATTEMPT_REASONS =
+      EnumSet.of(
+          Reason.CONDITION_FAILED, Reason.CONFLICT, Reason.CANCELLED, Reason.SNAPSHOT_TOO_OLD);
+
   private final Session session;
   private final TransactionOptions options;
   private final long deadlineNanos;
@@ -52,12 +60,16 @@ final class ConditionalCommit implements Commit.Listener {
   private final WriteBuffer writes = new WriteBuffer();
   private final CompletableFuture<TransactionResult<@Nullable Void>> result =
       new CompletableFuture<>();
-  private final @Nullable IdempotencyKey idempotencyKey;
+  private final @Nullable KeyedCall<@Nullable Void> keyedCall;
   private final Contender contender;
   private final List<Retry> retries = new ArrayList<>();
   private Retry.Cause lastCause = Retry.Cause.CONFLICT;
   private long lastCauseHash;
-  private @Nullable RunningCall runningCall;
+
+  /** Whether the preconditions are the reads of an attempt that the caller can run again. */
+  private boolean isAttempt;
+
+  private long readLogId = LogIds.NONE;
 
   /** Whether the log has decided the fixed id, so that another attempt would get that verdict. */
   private boolean isFixedIdDecided;
@@ -71,7 +83,9 @@ final class ConditionalCommit implements Commit.Listener {
     List<PrintableIds.ParsedId> ids =
         transactionId == null
             ? List.of()
-            : PrintableIds.splitId(transactionId).stream().map(PrintableIds::parseId).toList();
+            : PrintableIds.listRecordIds(transactionId).stream()
+                .map(PrintableIds::parseId)
+                .toList();
     this.session = session;
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
@@ -81,19 +95,29 @@ final class ConditionalCommit implements Commit.Listener {
     if (writes.isEmpty()) {
       throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");
     }
-    this.idempotencyKey = addFingerprint(options.idempotencyKey(), writes);
+    IdempotencyKey key = addFingerprint(options.idempotencyKey(), writes);
+    this.keyedCall =
+        key == null
+            ? null
+            : new KeyedCall<@Nullable Void>(session, options, key, deadlineNanos, retries, result);
     this.conditions = new ArrayList<>(preconditions.size() + 1);
-    if (idempotencyKey != null) {
-      Key key = IdempotencyRecord.createKey(idempotencyKey.name());
-      conditions.add(IdempotencyRecords.createUnusedCondition(key));
+    if (key != null) {
+      conditions.add(Commit.createUnusedCondition(IdempotencyRecord.createKey(key.name())));
     }
     for (Precondition precondition : preconditions) {
       conditions.add(precondition.getCondition());
     }
-    IdempotencyRecords.putRecord(writes, idempotencyKey);
+    if (keyedCall == null) {
+      writes.rejectStoredResult();
+    } else {
+      keyedCall.putRecord(writes);
+    }
     Condition.checkLimits(conditions, writes.getSizeBytes());
     writes.seal();
-    boolean isSingleUse = ids.size() == 1 && ids.get(0).cancellation().id().isSingleUse();
+    boolean isSingleUse =
+        ids.size() == 1
+            && PrintableIds.splitId(requireNonNull(transactionId)).size() == 1
+            && ids.get(0).cancellation().id().isSingleUse();
     this.fixedId =
         isSingleUse
             ? ids.get(0).withFingerprint(Fingerprints.hashCommit(conditions, writes))
@@ -109,12 +133,26 @@ final class ConditionalCommit implements Commit.Listener {
               earlierCommitId,
               "the id is that of an earlier commit, which is not sent again; resolve its outcome"));
     }
-    runningCall = Repeat.registerCall(session, idempotencyKey, result);
-    Repeat.startCall(session, options, runningCall, this::checkCallerPositions, result);
-    return fixedId == null
-        ? result
-        : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
-            .confirmResult(result, () -> isFixedIdDecided);
+    CompletableFuture<TransactionResult<@Nullable Void>> confirmedResult =
+        fixedId == null
+            ? result
+            : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
+                .confirmResult(result, () -> isFixedIdDecided);
+    if (keyedCall != null) {
+      return keyedCall.startCall(this::checkCallerPositions, result::complete, confirmedResult);
+    }
+    session.dispatcher.dispatchTask(this::checkCallerPositions, result);
+    return confirmedResult;
+  }
+
+  /**
+   * Makes the preconditions the reads of an attempt in the log {@code logId}. If they are outdated,
+   * no refusal is stored, because the caller runs its function again.
+   */
+  ConditionalCommit asAttempt(long logId) {
+    isAttempt = true;
+    readLogId = logId;
+    return this;
   }
 
   /** Starts a commit that ends the turn of {@code reservationId}. */
@@ -130,6 +168,11 @@ final class ConditionalCommit implements Commit.Listener {
     if (outcome.isCommitOfOtherRequest()) {
       contender.finishAttempt(reply);
       reportFailure(FixedIdConfirmation.createReuseFailure(outcome));
+      return;
+    }
+    if (keyedCall != null && outcome.isPastDeadline()) {
+      contender.finishAttempt(reply);
+      keyedCall.handlePastDeadline();
       return;
     }
     List<Mismatch> mismatches = acceptUnusedKey(reply.mismatches());
@@ -180,30 +223,23 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleFailure(RuntimeException failure) {
     contender.abandonTurn();
-    Repeat.recordFailure(session, runningCall, writes, failure);
-    if (idempotencyKey != null
-        && failure instanceof NotAppliedException refusal
-        && (refusal.getReason() == Reason.DISK_FULL || refusal.getReason() == Reason.MEMORY_FULL)) {
-      // The gateway checks the capacity before the key, and a repeat needs none.
-      lookUpDuplicate(idempotencyKey, () -> reportFailure(failure));
-    } else if (idempotencyKey != null && IdempotencyFence.isRequiredFor(failure)) {
-      fenceKey(idempotencyKey, failure);
-    } else {
+    Reason reason = failure instanceof NotAppliedException refusal ? refusal.getReason() : null;
+    if (keyedCall == null) {
       reportFailure(failure);
+    } else if (reason == Reason.DISK_FULL || reason == Reason.MEMORY_FULL) {
+      // The gateway checks the capacity before the key, and a repeat needs none.
+      keyedCall.lookUpOutcome(() -> reportFailure(failure));
+    } else if (isAttempt
+        && keyedCall.key.storesRefusal()
+        && LOST_ATTEMPT_REASONS.contains(reason)) {
+      keyedCall.failAttempt(failure);
+    } else {
+      keyedCall.failCall(failure, writes);
     }
   }
 
-  private void fenceKey(IdempotencyKey key, RuntimeException failure) {
-    new IdempotencyFence<@Nullable Void>(
-            session, options, deadlineNanos, key, retries, result, () -> reportFailure(failure))
-        .commitFence();
-  }
-
   private void reportFailure(RuntimeException failure) {
-    result.completeExceptionally(
-        failure instanceof NotAppliedException notApplied && !retries.isEmpty()
-            ? notApplied.withRetries(retries)
-            : failure);
+    result.completeExceptionally(Commit.addRetries(failure, retries));
   }
 
   /**
@@ -213,16 +249,15 @@ final class ConditionalCommit implements Commit.Listener {
       @Nullable IdempotencyKey key, WriteBuffer writes) {
     return key == null || key.fingerprint().isPresent() || !key.allowsDefaultFingerprint()
         ? key
-        : new IdempotencyKey(
-            key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
+        : key.withFingerprintHash(Fingerprints.hashWrites(writes));
   }
 
   /** Updates the condition on the idempotency key if that is unused, and returns the rest. */
   private List<Mismatch> acceptUnusedKey(List<Mismatch> mismatches) {
-    if (idempotencyKey == null
+    if (keyedCall == null
         || mismatches.isEmpty()
         || mismatches.get(0).index() != 0
-        || !IdempotencyRecords.isUnused(mismatches.get(0))) {
+        || IdempotencyRecord.isOutcome(mismatches.get(0).record())) {
       return mismatches;
     }
     VersionedValue record = mismatches.get(0).record();
@@ -233,7 +268,7 @@ final class ConditionalCommit implements Commit.Listener {
         0,
         record.isPresent()
             ? Condition.ofVersion(key, record.version())
-            : IdempotencyRecords.createUnusedCondition(key));
+            : Commit.createUnusedCondition(key));
     return mismatches.subList(1, mismatches.size());
   }
 
@@ -262,8 +297,8 @@ final class ConditionalCommit implements Commit.Listener {
       String detail =
           "a call with the same idempotency key has ended without a commit; use a new id";
       var failure = new NotAppliedException(Reason.CANCELLED, null, detail);
-      if (record.isPresent()) {
-        handleFailure(failure); // Its fence deletes the stored one for the next id.
+      if (record.isPresent() || (keyedCall != null && keyedCall.key.storesRefusal())) {
+        handleFailure(failure); // Closing the key replaces a stored fence.
       } else {
         // That fence has cancelled the earlier ids too, and another would cancel later ones.
         contender.abandonTurn();
@@ -357,8 +392,9 @@ final class ConditionalCommit implements Commit.Listener {
 
   private void sendCommit() {
     var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
-    var commit = new Commit(session, options.priority(), deadlineNanos, writes, contention, this);
-    commit.bindCall(runningCall);
+    var commit =
+        new Commit(session, options.priority(), deadlineNanos, writes, contention, keyedCall, this);
+    commit.requireLog(readLogId);
     boolean isBarrierFirst = options.readMode() == ReadMode.BARRIER;
     if (fixedId == null) {
       commit.commitWithConditions(conditions, isBarrierFirst);
@@ -369,12 +405,11 @@ final class ConditionalCommit implements Commit.Listener {
 
   private void handleMismatches(List<Mismatch> mismatches) {
     Mismatch first = mismatches.get(0);
-    if (idempotencyKey != null && first.index() == 0) {
-      Optional<VersionedRecord> record = createRecord(first);
-      if (record.isPresent()) {
-        IdempotencyRecords.completeRepeat(idempotencyKey, record.get(), retries, result);
+    if (keyedCall != null && first.index() == 0) {
+      if (first.hasValue()) {
+        keyedCall.acceptOutcome(first.record(), this::retryOrFail);
       } else {
-        lookUpDuplicate(idempotencyKey, this::retryOrFail);
+        keyedCall.lookUpOutcome(this::retryOrFail);
       }
       return;
     }
@@ -387,7 +422,7 @@ final class ConditionalCommit implements Commit.Listener {
         handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, key, detail));
         return;
       }
-      int index = mismatch.index() - (idempotencyKey == null ? 0 : 1);
+      int index = mismatch.index() - (keyedCall == null ? 0 : 1);
       failures.add(
           new FailedPrecondition(index, key, mismatch.record().version(), createRecord(mismatch)));
     }
@@ -412,8 +447,6 @@ final class ConditionalCommit implements Commit.Listener {
       session.counters.retries.increment();
       retries.add(new Retry(lastCause, Optional.ofNullable(findConflictKey())));
       sendCommit();
-    } else if (idempotencyKey != null) {
-      lookUpDuplicate(idempotencyKey, this::failWithConflict);
     } else {
       failWithConflict();
     }
@@ -421,12 +454,6 @@ final class ConditionalCommit implements Commit.Listener {
 
   private boolean canRetry() {
     return !isFixedIdDecided && retries.size() + 1 < options.maxAttemptCount();
-  }
-
-  /** Completes this transaction as a repeat, or runs {@code onAbsence} if the key is unused. */
-  private void lookUpDuplicate(IdempotencyKey idempotencyKey, Runnable onAbsence) {
-    IdempotencyRecords.lookUpDuplicate(
-        session, options, deadlineNanos, idempotencyKey, retries, result, onAbsence);
   }
 
   private void failWithConflict() {
@@ -438,7 +465,7 @@ final class ConditionalCommit implements Commit.Listener {
   private @Nullable Key findConflictKey() {
     // The record of the idempotency key is not the caller's.
     return conditions.stream()
-        .skip(idempotencyKey == null ? 0 : 1)
+        .skip(keyedCall == null ? 0 : 1)
         .filter(condition -> condition.getCauseHash() == lastCauseHash)
         .map(Condition::key)
         .findFirst()

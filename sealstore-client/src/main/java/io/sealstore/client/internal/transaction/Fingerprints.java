@@ -1,7 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
-import io.sealstore.client.IdempotencyKey;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
@@ -15,13 +14,6 @@ import java.util.List;
 /** The first 64 bits of a request's SHA-256. They are stored, so they belong to the format. */
 public final class Fingerprints {
   private Fingerprints() {}
-
-  /** A key without a fingerprint matches every request. */
-  static boolean areDifferent(IdempotencyKey first, IdempotencyKey second) {
-    return first.fingerprint().isPresent()
-        && second.fingerprint().isPresent()
-        && !first.fingerprint().equals(second.fingerprint());
-  }
 
   public static long hashRequest(byte[] request) {
     return ByteBuffer.wrap(createDigest().digest(request)).getLong();

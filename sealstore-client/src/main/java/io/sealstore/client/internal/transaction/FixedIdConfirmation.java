@@ -37,6 +37,7 @@ record FixedIdConfirmation(
           Reason.CANCELLED,
           Reason.SNAPSHOT_TOO_OLD,
           Reason.INVALID_REQUEST,
+          Reason.ALREADY_REFUSED,
           Reason.IDEMPOTENCY_KEY_REUSED);
 
   /** Not a conflict, after which the caller would send the request under a new id. */
@@ -63,7 +64,7 @@ record FixedIdConfirmation(
         .thenCompose(needsLookup -> needsLookup ? lookUpOutcome(result) : result);
   }
 
-  /** A {@link Repeat} can report an earlier id, whose outcome says nothing about this one. */
+  /** A repeat can report an earlier id, whose outcome says nothing about this one. */
   private boolean needsConfirmation(Throwable failure) {
     if (failure instanceof OutcomeUnknownException unknown) {
       String ownId = PrintableIds.formatId(id.cancellation(), id.logId());

@@ -55,9 +55,14 @@ public final class PrintableIds {
     return String.join(SEPARATOR, transactionIds);
   }
 
-  /** Returns the ids of the records for which {@code transactionId} stands. */
+  /** Returns the ids of the records, and of any key, for which {@code transactionId} stands. */
   public static List<String> splitId(String transactionId) {
     return List.of(transactionId.split(SEPARATOR, -1));
+  }
+
+  /** Returns the parts of {@code transactionId} that name a record, and not a key. */
+  public static List<String> listRecordIds(String transactionId) {
+    return splitId(transactionId).stream().filter(id -> !KeyId.isKeyId(id)).toList();
   }
 
   /** Returns the cancellation of the record with {@code transactionId}. */
@@ -80,7 +85,7 @@ public final class PrintableIds {
         "transactionId=\"" + transactionId + "\" has a wrong syntax, version or checksum");
   }
 
-  private static int computeChecksum(ByteBuffer buffer) {
+  static int computeChecksum(ByteBuffer buffer) {
     var checksum = new CRC32C();
     checksum.update(buffer.slice(0, buffer.capacity() - Integer.BYTES));
     return (int) checksum.getValue();

@@ -2,10 +2,15 @@ package io.sealstore.client.internal.transaction;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The latest released snapshot that a thread has seen, which saves a commit the read of its origin.
  */
 final class RecentPosition {
+  /** A time that had passed when the snapshot at {@code position} was read (rule 13). */
+  record PassedTime(long millis, long position) {}
+
   /** Far less than the time for which replay's client table keeps a row at full load. */
   static final long MAX_ORIGIN_AGE_NANOS = SECONDS.toNanos(1);
 
@@ -13,6 +18,8 @@ final class RecentPosition {
 
   private long position = NO_POSITION;
   private long recordNanos;
+  private @Nullable PassedTime time;
+  private long timeNanos;
 
   void recordPosition(long snapshot, long nowNanos) {
     if (snapshot >= position) {
@@ -21,7 +28,17 @@ final class RecentPosition {
     }
   }
 
+  void recordTime(PassedTime newTime, long nowNanos) {
+    time = newTime;
+    timeNanos = nowNanos;
+  }
+
+  @Nullable PassedTime findTime(long nowNanos, long maxAgeNanos) {
+    return nowNanos - timeNanos < Math.min(maxAgeNanos, MAX_ORIGIN_AGE_NANOS) ? time : null;
+  }
+
   void clearPosition() {
+    time = null;
     position = NO_POSITION;
   }
 

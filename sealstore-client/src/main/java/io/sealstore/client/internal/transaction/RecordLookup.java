@@ -2,17 +2,15 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
 import io.sealstore.client.TransactionOptions;
-import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
-import java.util.Optional;
 
 /** Reads the value and version of one record after a barrier, outside of any transaction. */
-final class RecordLookup extends SingleRequest<Optional<VersionedRecord>> {
+final class RecordLookup extends SingleRequest<VersionedValue> {
   private final Key key;
 
   RecordLookup(Session session, TransactionOptions options, long deadlineNanos, Key key) {
@@ -42,9 +40,6 @@ final class RecordLookup extends SingleRequest<Optional<VersionedRecord>> {
       return;
     }
     session.advanceKnownPosition(reply.snapshot());
-    result.complete(
-        stored.version() == VersionedRecord.ABSENT_VERSION
-            ? Optional.empty()
-            : Optional.of(new VersionedRecord(key, stored.value(), stored.version())));
+    result.complete(stored);
   }
 }

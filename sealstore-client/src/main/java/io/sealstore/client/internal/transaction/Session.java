@@ -5,6 +5,7 @@ import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.client.internal.request.RequestDispatcher;
 import io.sealstore.client.internal.request.Requester;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.TransactionId;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ abstract class Session extends Requester {
       Environment environment,
       RequestDispatcher dispatcher,
       RecentPosition recentPosition,
-      UnresolvedCommits unresolvedCommits,
+      RequestHistories histories,
       TransactionCounters counters) {}
 
   private static final int[] NO_SLOTS = {};
@@ -31,11 +32,11 @@ abstract class Session extends Requester {
   final Environment environment;
   final RequestDispatcher dispatcher;
   final RecentPosition recentPosition;
-  final UnresolvedCommits unresolvedCommits;
+  final RequestHistories histories;
   final TransactionCounters counters;
   final LastCommit lastCommit = new LastCommit();
 
-  /** Identifies this client in the {@link #unresolvedCommits}, which must not retain it. */
+  /** Identifies this client in the {@link #histories}, which must not retain it. */
   final long sessionId;
 
   /** The key or partition that the last holder had lost, until the next conflict on it; or 0. */
@@ -59,9 +60,9 @@ abstract class Session extends Requester {
     this.environment = shared.environment();
     this.dispatcher = shared.dispatcher();
     this.recentPosition = shared.recentPosition();
-    this.unresolvedCommits = shared.unresolvedCommits();
+    this.histories = shared.histories();
     this.counters = shared.counters();
-    this.sessionId = unresolvedCommits.createSessionId();
+    this.sessionId = histories.createSessionId();
   }
 
   /** Returns the deadline of a call that starts now. Any thread may call this. */
@@ -122,6 +123,14 @@ abstract class Session extends Requester {
 
   void setReservedCauseHash(long causeHash) {
     reservedCauseHash = causeHash;
+  }
+
+  /** Records the snapshot and the time of a {@code reply} that has followed a read barrier. */
+  RecentPosition.PassedTime recordBarrier(ReadReply reply) {
+    var time = new RecentPosition.PassedTime(reply.time().passedMillis(), reply.snapshot());
+    recordRecentPosition(reply.snapshot());
+    recentPosition.recordTime(time, dispatcher.getRecentNanos());
+    return time;
   }
 
   /** Records a snapshot that was at the head of the released log a moment ago. */

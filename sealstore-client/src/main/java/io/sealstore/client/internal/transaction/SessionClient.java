@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,11 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   }
 
   @Override
+  public CompletableFuture<String> createKeyId(TransactionOptions options) {
+    return new KeyIdRequest(this, options).startRequest();
+  }
+
+  @Override
   public AsyncReservation getReservation(long reservationId) {
     return new CallerReservation(this, reservationId);
   }
@@ -89,7 +95,7 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   @Override
   public CompletableFuture<Optional<Position>> resolveOutcome(
       TransactionOptions options, String transactionId) {
-    return JoinedIdLookup.startLookup(this, options, transactionId);
+    return new OutcomeResolver(this, options, transactionId).resolveOutcome();
   }
 
   @Override
@@ -122,18 +128,19 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
     Key key = IdempotencyRecord.createKey(IdempotencyKey.of(name).name());
     byte[] successor = Arrays.copyOf(key.getSortKeyBytes(), key.getSortKeySize() + 1);
     ScanQuery query = ScanQuery.ofPartition(key).withRange(key.getSortKeyBytes(), successor);
-    return deleteRanges(options, List.of(query), through).thenApply(count -> count > 0);
+    return deleteKeys(options, List.of(query), through, name::equals).thenApply(count -> count > 0);
   }
 
   @Override
   public CompletableFuture<Long> deleteIdempotencyKeys(
       TransactionOptions options, String prefix, Position through) {
-    return deleteRanges(
+    return deleteKeys(
         options,
         IdempotencyRecord.listPartitions().stream()
             .map(partition -> ScanQuery.ofPartition(partition).withPrefix(prefix))
             .toList(),
-        through);
+        through,
+        name -> name.startsWith(prefix));
   }
 
   @Override
@@ -165,6 +172,29 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
     SessionClient client = clientFactory.get();
     client.setRequiredLogId(logId);
     return client;
+  }
+
+  private CompletableFuture<Long> deleteKeys(
+      TransactionOptions options,
+      List<ScanQuery> queries,
+      Position through,
+      Predicate<String> isDeleted) {
+    var result = new CompletableFuture<Long>();
+    // Unlike a dependent stage, this passes a failure on without a wrapper.
+    var unused =
+        deleteRanges(options, queries, through)
+            .handle((count, failure) -> {
+              if (failure != null) {
+                return result.completeExceptionally(failure);
+              }
+              dispatcher.dispatchTask(
+                  () ->
+                      histories.recordDeletion(
+                          sessionId, isDeleted, through, environment.getNanoTime()),
+                  new CompletableFuture<>());
+              return result.complete(count);
+            });
+    return result;
   }
 
   private CompletableFuture<Long> deleteRanges(

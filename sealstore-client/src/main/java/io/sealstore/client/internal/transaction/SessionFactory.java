@@ -15,7 +15,7 @@ public final class SessionFactory {
             environment,
             dispatcher,
             new RecentPosition(),
-            new UnresolvedCommits(),
+            new RequestHistories(),
             new TransactionCounters(environment.getMetrics()));
     environment.setLogMismatchHandler(new LogSelector(environment, shared.recentPosition()));
   }

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * Creates an id and an origin position (rule 9) that belong to no session. The origin follows a
- * barrier, so only a later {@link IdempotencyFence} lies above it.
+ * barrier, so only a later fence of an idempotency key lies above it.
  */
 final class TransactionIdRequest extends SingleRequest<String> {
   TransactionIdRequest(Session session, TransactionOptions options) {
@@ -27,7 +27,7 @@ final class TransactionIdRequest extends SingleRequest<String> {
   @Override
   protected void handleReply(ClientMessage reply) {
     long originPosition = ((ReadReply) reply).snapshot();
-    session.recordRecentPosition(originPosition);
+    session.recordBarrier((ReadReply) reply);
     long clientId = session.environment.getRandom().nextLong();
     var id = new TransactionId(clientId, TransactionId.SINGLE_USE_SLOT, /* sequence= */ 0);
     result.complete(

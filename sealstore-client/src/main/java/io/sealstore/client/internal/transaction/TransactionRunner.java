@@ -13,15 +13,16 @@ import io.sealstore.client.Retry;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
-import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.internal.request.StageWait;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.IdempotencyRecord.RefusalCause;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,10 +52,10 @@ final class TransactionRunner<T extends @Nullable Object>
   /** From the first read of the last attempt to its commit request. */
   private long attemptNanos;
 
-  private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
-  private @Nullable VersionedRecord idempotencyRecord;
+  private @Nullable CompletableFuture<VersionedValue> idempotencyLookup;
+  private @Nullable VersionedValue idempotencyRecord;
 
-  private @Nullable RunningCall runningCall;
+  private final @Nullable KeyedCall<T> keyedCall;
   private @Nullable CommitReply conflictReply;
   private @Nullable StageWait stageWait;
   private @Nullable T functionValue;
@@ -70,6 +71,11 @@ final class TransactionRunner<T extends @Nullable Object>
     this.snapshotPolicy = new SnapshotPolicy(session, options);
     this.contender = new Contender(session, options, deadlineNanos);
     this.function = function;
+    IdempotencyKey key = options.idempotencyKey();
+    this.keyedCall =
+        key == null
+            ? null
+            : new KeyedCall<T>(session, options, key, deadlineNanos, retries, result);
     prepareLastAttempt();
   }
 
@@ -82,23 +88,11 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   CompletableFuture<TransactionResult<T>> startTransaction() {
-    if (options.idempotencyKey() == null) {
+    if (keyedCall == null) {
       session.dispatcher.dispatchTask(this::startAttempt, result);
       return result;
     }
-    var earlierResult = new CompletableFuture<TransactionResult<T>>();
-    var unused =
-        earlierResult.handle((duplicate, failure) -> {
-          if (failure == null) {
-            finishAsDuplicate(duplicate);
-          } else {
-            result.completeExceptionally(failure);
-          }
-          return null;
-        });
-    runningCall = Repeat.registerCall(session, options.idempotencyKey(), result);
-    Repeat.startCall(session, options, runningCall, this::startAttempt, earlierResult);
-    return result;
+    return keyedCall.startCall(this::startAttempt, this::finishAsDuplicate, result);
   }
 
   @Override
@@ -126,7 +120,7 @@ final class TransactionRunner<T extends @Nullable Object>
     if (function != null) {
       throw new IllegalStateException("runTransaction commits when its function returns");
     }
-    IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
+    attempt.writes.rejectStoredResult();
     attempt.calls.close(() -> sealAttempt(null, null));
     return result.thenApply(TransactionResult::position);
   }
@@ -135,6 +129,10 @@ final class TransactionRunner<T extends @Nullable Object>
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
     contender.finishAttempt(reply);
+    if (keyedCall != null && outcome.isPastDeadline()) {
+      keyedCall.handlePastDeadline();
+      return;
+    }
     switch (outcome.verdict()) {
       case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
       case OUT_OF_BOUNDS, MEMORY_FULL ->
@@ -156,19 +154,15 @@ final class TransactionRunner<T extends @Nullable Object>
   @Override
   public void handleFailure(RuntimeException failure) {
     contender.abandonTurn();
-    if (!(failure instanceof NotAppliedException notApplied)) {
-      Repeat.recordFailure(session, runningCall, attempt.writes, failure);
-      failTransaction(failure);
-    } else if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
+    if (failure instanceof NotAppliedException notApplied
+        && notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD
+        && canRetry()) {
       snapshotPolicy.requireBarrier();
       retryTransaction(new Retry(Retry.Cause.SNAPSHOT_TOO_OLD, Optional.empty()));
-    } else if (options.idempotencyKey() != null
-        && (notApplied.getReason() == Reason.CONFLICT
-            || notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD)) {
-      // The last attempt may have lost to a concurrent repeat.
-      lookUpDuplicate(() -> failTransaction(notApplied));
+    } else if (keyedCall != null) {
+      keyedCall.failCall(failure, attempt.writes);
     } else {
-      failTransaction(notApplied);
+      result.completeExceptionally(Commit.addRetries(failure, retries));
     }
   }
 
@@ -242,7 +236,7 @@ final class TransactionRunner<T extends @Nullable Object>
   /**
    * The function of a repeat sees no value, because the attempt ends before its first read does.
    */
-  private static CompletableFuture<Optional<VersionedRecord>> deferIdempotencyRead(
+  private static CompletableFuture<VersionedValue> deferIdempotencyRead(
       Attempt attempt, IdempotencyKey key) {
     var read =
         new KeyRead<>(
@@ -250,10 +244,10 @@ final class TransactionRunner<T extends @Nullable Object>
             /* isTracked= */ true,
             List.of(IdempotencyRecord.createKey(key.name())),
             /* maxBytes= */ Long.MAX_VALUE,
-            (keys, values) -> ReadView.convertRecords(keys, values).get(0));
+            (keys, values) -> values[0]);
     attempt.deferRead(read);
     return read.result.whenComplete((record, error) -> {
-      if (error != null || IdempotencyRecords.isUsed(record)) {
+      if (error != null || IdempotencyRecord.isOutcome(record)) {
         attempt.endAttempt();
       }
     });
@@ -270,7 +264,11 @@ final class TransactionRunner<T extends @Nullable Object>
     functionError = unwrapError(error != null ? error : attempt.calls.getUnreportedFailure());
     if (functionError == null) {
       try {
-        IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
+        if (keyedCall == null) {
+          attempt.writes.rejectStoredResult();
+        } else {
+          keyedCall.putRecord(attempt.writes);
+        }
       } catch (IllegalArgumentException limitFailure) {
         functionError = limitFailure;
       }
@@ -279,7 +277,7 @@ final class TransactionRunner<T extends @Nullable Object>
     session.dispatcher.dispatchTask(this::awaitIdempotencyLookup, result);
   }
 
-  private static @Nullable Throwable unwrapError(@Nullable Throwable error) {
+  static @Nullable Throwable unwrapError(@Nullable Throwable error) {
     return error instanceof CompletionException && error.getCause() != null
         ? error.getCause()
         : error;
@@ -289,7 +287,7 @@ final class TransactionRunner<T extends @Nullable Object>
     if (stageWait != null && !session.dispatcher.endWait(stageWait)) {
       return; // The transaction has failed.
     }
-    CompletableFuture<Optional<VersionedRecord>> lookup = idempotencyLookup;
+    CompletableFuture<VersionedValue> lookup = idempotencyLookup;
     if (lookup == null) {
       finishAttempt();
       return;
@@ -297,12 +295,12 @@ final class TransactionRunner<T extends @Nullable Object>
     attempt.runDeferredRead();
     var unused =
         lookup.handle((record, error) -> {
-          if (error != null || IdempotencyRecords.isUsed(record)) {
+          if (error != null || IdempotencyRecord.isOutcome(record)) {
             // The key may have been deleted since the snapshot, so its read is validated too.
-            idempotencyRecord = error == null ? record.get() : null;
+            idempotencyRecord = error == null ? record : null;
             functionError = unwrapError(error);
             if (idempotencyRecord != null) {
-              attempt.retainRead(idempotencyRecord.key());
+              attempt.retainRead(requireNonNull(keyedCall).keyId.key().createRecordKey());
             }
           }
           finishAttempt();
@@ -367,8 +365,14 @@ final class TransactionRunner<T extends @Nullable Object>
   private void commitAttempt(long snapshot) {
     var contention = new Contention(contender.getReservationId(), !canRetry());
     var commit =
-        new Commit(session, options.priority(), deadlineNanos, attempt.writes, contention, this);
-    commit.bindCall(runningCall);
+        new Commit(
+            session,
+            options.priority(),
+            deadlineNanos,
+            attempt.writes,
+            contention,
+            keyedCall,
+            this);
     if (!attempt.hasSnapshot()) {
       commit.commitWithConditions(List.of(), /* isBarrierFirst= */ false);
       return;
@@ -380,6 +384,10 @@ final class TransactionRunner<T extends @Nullable Object>
     } catch (IllegalArgumentException limitFailure) {
       handleFailure(limitFailure);
       return;
+    }
+    long passedMillis = attempt.getSnapshotTime().passedMillis();
+    if (keyedCall != null && passedMillis != 0) {
+      keyedCall.recordStart(new RecentPosition.PassedTime(passedMillis, attempt.getSnapshot()));
     }
     commit.commitWithReads(
         attempt.getLogId(),
@@ -486,22 +494,10 @@ final class TransactionRunner<T extends @Nullable Object>
     }
   }
 
-  /** Completes this transaction as a repeat, or runs {@code onAbsence} if its key is unused. */
-  private void lookUpDuplicate(Runnable onAbsence) {
-    var duplicate = new CompletableFuture<TransactionResult<T>>();
-    IdempotencyRecords.lookUpDuplicate(
-        session,
-        options,
-        deadlineNanos,
-        requireNonNull(options.idempotencyKey()),
-        retries,
-        duplicate,
-        onAbsence);
-    var unused =
-        duplicate.handle((value, failure) -> {
-          contender.abandonTurn();
-          return failure == null ? result.complete(value) : result.completeExceptionally(failure);
-        });
+  /** Completes this transaction as a repeat, or runs {@code onUnused} if its key is unused. */
+  private void lookUpDuplicate(Runnable onUnused) {
+    var unused = result.whenComplete((value, failure) -> contender.abandonTurn());
+    requireNonNull(keyedCall).lookUpOutcome(onUnused);
   }
 
   private void retryInTurn(long position, Retry retry) {
@@ -546,36 +542,21 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private void returnWithoutWrites(long snapshot) {
     Throwable error = functionError;
-    if (error != null) {
-      fenceKey(() -> result.completeExceptionally(error));
-    } else if (idempotencyRecord != null) {
-      IdempotencyRecords.completeRepeat(
-          requireNonNull(options.idempotencyKey()), idempotencyRecord, retries, result);
-    } else {
-      fenceKey(() -> completeTransaction(Kind.READ_ONLY, snapshot));
-    }
-  }
-
-  private void failTransaction(RuntimeException failure) {
-    RuntimeException reported =
-        failure instanceof NotAppliedException notApplied && !retries.isEmpty()
-            ? notApplied.withRetries(retries)
-            : failure;
-    if (IdempotencyFence.isRequiredFor(failure)) {
-      fenceKey(() -> result.completeExceptionally(reported));
-    } else {
-      result.completeExceptionally(reported);
-    }
-  }
-
-  /** Runs {@code report} once no earlier commit with the idempotency key, if any, can apply. */
-  private void fenceKey(Runnable report) {
-    IdempotencyKey key = options.idempotencyKey();
-    if (key == null) {
+    Runnable report =
+        error == null
+            ? () -> completeTransaction(Kind.READ_ONLY, snapshot)
+            : () -> result.completeExceptionally(error);
+    if (keyedCall == null) {
       report.run();
+    } else if (error != null) {
+      keyedCall.refuseRequest(RefusalCause.EXCEPTION, null, report);
+    } else if (idempotencyRecord != null) {
+      String detail = "the idempotency key has been deleted since the snapshot";
+      keyedCall.acceptOutcome(
+          idempotencyRecord,
+          () -> handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail)));
     } else {
-      new IdempotencyFence<T>(session, options, deadlineNanos, key, retries, result, report)
-          .commitFence();
+      keyedCall.refuseRequest(RefusalCause.NO_WRITES, attempt.writes.getStoredResult(), report);
     }
   }
 

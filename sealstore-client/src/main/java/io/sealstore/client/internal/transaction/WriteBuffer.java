@@ -88,10 +88,16 @@ final class WriteBuffer implements WriteOperations {
     return storedResult;
   }
 
+  /** For a transaction without an idempotency key. */
+  void rejectStoredResult() {
+    if (storedResult != null) {
+      throw new IllegalArgumentException("setStoredResult needs options with an idempotency key");
+    }
+  }
+
   /** Adds the record of an idempotency key, which does not count toward the caller's limits. */
-  synchronized void putInternalRecord(Key key, byte[] value, Duration timeToLive) {
+  synchronized void putInternalRecord(Mutation mutation) {
     checkUnsealed();
-    Mutation mutation = Mutation.ofPut(key, value, timeToLive);
     writeCount++;
     sizeBytes += mutation.getSizeBytes();
     appendMutation(mutation);

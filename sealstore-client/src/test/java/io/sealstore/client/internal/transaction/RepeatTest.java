@@ -23,6 +23,9 @@ import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.internal.ScriptedCluster;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply.Status;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
@@ -46,7 +49,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -143,13 +145,13 @@ class RepeatTest {
 
     var earlyRepeat = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
     cluster.answerRead(SNAPSHOT);
-    cluster.answerRead(SNAPSHOT, ABSENT);
+    cluster.acceptFence();
     assertThat(getFailure(earlyRepeat, OutcomeUnknownException.class).isForgotten()).isTrue();
 
     long restoredSnapshot = Position.getSnapshotAt(1L << 42);
     var lateRepeat = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
-    cluster.answerRead(restoredSnapshot);
-    cluster.answerRead(restoredSnapshot, ABSENT);
+    long requestId = cluster.receiveRequest(CloseKeyRequest.class).requestId();
+    cluster.sendReply(new CloseKeyReply(requestId, Status.CLOSED, restoredSnapshot, ABSENT));
     cluster.answerRead(restoredSnapshot, ABSENT, ABSENT);
     cluster.acceptCommit();
     assertThat(getValue(lateRepeat).kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
@@ -182,9 +184,9 @@ class RepeatTest {
     var repeat = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
     cluster.answerCommit(verdict, 0, /* isFromLog= */ true);
     if (isKeyExpired) {
-      cluster.answerRead(LATER_SNAPSHOT, ABSENT);
+      cluster.answerClosure(Status.FORGOTTEN, ABSENT);
     } else {
-      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
+      cluster.refuseRequest(CloseKeyRequest.class, Refusal.Reason.INVALID_REQUEST);
     }
 
     if (verdict == Verdict.COMMITTED && isKeyExpired) {
@@ -193,31 +195,32 @@ class RepeatTest {
       assertThat(getValue(repeat).storedResult()).contains(new byte[] {7});
     } else {
       assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten())
-          .isEqualTo(verdict == Verdict.UNKNOWN);
+          .isEqualTo(isKeyExpired);
     }
   }
 
   @Test
-  void reportsNoEarlierCommitToCallThatFollowsAfterLifetime() {
+  void returnsUnansweredCommitOnceAfterLifetimeWithoutRepeat() {
     var options =
         SHORT_OPTIONS.withIdempotencyKey(
             IdempotencyKey.of("order").withLifetime(Duration.ofMillis(500)));
     loseCommit(options);
     cluster.advanceTime(1000);
 
-    var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
+    var repeat = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
-    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
-    cluster.acceptFence();
+    CloseKeyRequest closure = cluster.answerClosure(Status.FORGOTTEN, ABSENT);
+    var newRequest = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
+    cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+    TransactionRecord record = cluster.acceptCommit().transaction();
 
-    assertThat(getFailure(result, NotAppliedException.class))
-        .hasMessageContaining("INVALID_REQUEST");
+    assertThat(closure.key().deadlineMillis()).isEqualTo(ScriptedCluster.PASSED_MILLIS + 500);
+    assertThat(getValue(repeat).isDuplicate()).isTrue();
+    assertThat(record.reads().validity().isLimited()).isFalse();
+    assertThat(getValue(newRequest).kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-repeat-after-key-expiry.md",
-      withExceptions = AssertionError.class)
   void returnsNoRecordOfUnidentifiedRequestAfterExpiryOfForgottenCommit() {
     var key = IdempotencyKey.of("order").withLifetime(Duration.ofMillis(100));
     loseCommit(SHORT_OPTIONS.withIdempotencyKey(key));
@@ -225,7 +228,7 @@ class RepeatTest {
     var repeat =
         cluster.client.runTransaction(OPTIONS.withIdempotencyKey(key), RepeatTest::sellFreeSeat);
     cluster.answerCommit(Verdict.UNKNOWN, 0, /* isFromLog= */ true);
-    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+    cluster.answerClosure(Status.FORGOTTEN, ABSENT);
 
     assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten()).isTrue();
   }
@@ -244,7 +247,7 @@ class RepeatTest {
               return runs.get(0);
             });
     cluster.acceptCommit();
-    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+    cluster.answerClosure(Status.FOUND, RECORD);
 
     assertThat(getValue(repeat).isDuplicate()).isTrue();
     assertThat(runs)
@@ -253,20 +256,13 @@ class RepeatTest {
     assertThat(cluster.hasRequests()).isFalse();
   }
 
-  @ParameterizedTest
-  @CsvSource({"60000, 0", "50, 1000"})
-  void commitsAgainAfterDeletionOfKeyOrLifetimeWithoutRepeat(long lifetimeMillis, long idleMillis) {
-    var options =
-        SHORT_OPTIONS.withIdempotencyKey(
-            IdempotencyKey.of("order").withLifetime(Duration.ofMillis(lifetimeMillis)));
-    loseCommit(options);
-    cluster.advanceTime(idleMillis);
+  @Test
+  void commitsAgainAfterDeletionOfKey() {
+    loseCommit();
 
-    var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
+    var result = cluster.client.runTransaction(SHORT_OPTIONS, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
-    if (idleMillis < lifetimeMillis) {
-      cluster.answerRead(LATER_SNAPSHOT, ABSENT);
-    }
+    cluster.acceptFence();
     cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
     cluster.acceptCommit();
 
@@ -283,9 +279,7 @@ class RepeatTest {
             OPTIONS.withReadMode(ReadMode.BARRIER), RepeatTest::sellFreeSeat);
     TransactionRecord cancellation =
         cluster.answerCommit(verdict, 0, /* isFromLog= */ true).transaction();
-    if (verdict == Verdict.UNKNOWN) {
-      cluster.answerRead(LATER_SNAPSHOT, ABSENT);
-    }
+    cluster.acceptFence();
     cluster.answerRead(LATER_SNAPSHOT, ABSENT, createValue("held"));
     cluster.acceptFence();
 
@@ -306,8 +300,9 @@ class RepeatTest {
               SHORT_OPTIONS, List.of(Precondition.ofAbsence(SEAT)), writes -> writes.delete(SEAT));
       assertThat(awaitTimeout().isCancellation()).isTrue();
 
-      assertThat(getFailure(repeat, OutcomeUnknownException.class).getTransactionId())
-          .isEqualTo(PrintableIds.formatId(first, cluster.environment.getLogId()));
+      String repeatId = getFailure(repeat, OutcomeUnknownException.class).getTransactionId();
+      assertThat(PrintableIds.listRecordIds(repeatId))
+          .containsExactly(PrintableIds.formatId(first, cluster.environment.getLogId()));
     }
   }
 
@@ -317,13 +312,13 @@ class RepeatTest {
 
     var result = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
-    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
+    cluster.refuseRequest(CloseKeyRequest.class, Refusal.Reason.INVALID_REQUEST);
 
     assertThat(getFailure(result, OutcomeUnknownException.class).isForgotten()).isFalse();
 
     var repeat = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
-    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+    cluster.answerClosure(Status.FOUND, RECORD);
 
     assertThat(getValue(repeat).isDuplicate()).isTrue();
   }
@@ -334,7 +329,7 @@ class RepeatTest {
         cluster.client.runTransaction(
             OPTIONS.withReadMode(ReadMode.BARRIER), RepeatTest::sellFreeSeat);
     cluster.answerRead(SNAPSHOT, ABSENT, createValue("held"));
-    cluster.refuseRequest(CommitRequest.class, Refusal.Reason.PERMISSION_DENIED);
+    cluster.refuseRequest(CloseKeyRequest.class, Refusal.Reason.PERMISSION_DENIED);
 
     assertThat(getValue(result).value()).isFalse();
   }

@@ -1,0 +1,345 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Limits;
+import io.sealstore.Position;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Retry;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyReply.Status;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.IdempotencyRecord.RefusalCause;
+import io.sealstore.protocol.transaction.RequestKey;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of one call that concern its idempotency key (rule 9). The call's commit reads and
+ * writes the key's record. A call that commits nothing closes the key before it answers.
+ */
+final class KeyedCall<T extends @Nullable Object> {
+  static final String NEW_CLUSTER_DETAIL =
+      "the cluster was created anew, and a restore may still bring the idempotency key";
+
+  final Session session;
+  private final TransactionOptions options;
+  final IdempotencyKey key;
+  final KeyId keyId;
+  private final long deadlineNanos;
+  private final List<Retry> retries;
+  private final CompletableFuture<TransactionResult<T>> result;
+  private final CompletableFuture<TransactionResult<T>> callerResult = new CompletableFuture<>();
+
+  /** Null unless the client tracks the repeats of this key. */
+  private @Nullable TrackedCall<T> trackedCall;
+
+  /** Whether a {@link NotAppliedException} holds for every call of the request. */
+  private boolean isRefusalFinal;
+
+  /** Any thread may call this. The other methods complete {@code result}. */
+  KeyedCall(
+      Session session,
+      TransactionOptions options,
+      IdempotencyKey key,
+      long deadlineNanos,
+      List<Retry> retries,
+      CompletableFuture<TransactionResult<T>> result) {
+    this.session = session;
+    this.options = options;
+    this.key = key;
+    this.deadlineNanos = deadlineNanos;
+    this.retries = retries;
+    this.result = result;
+    this.keyId = key.keyId().map(KeyId::parseId).orElseGet(() -> KeyId.ofKey(key, LogIds.NONE));
+    if (!keyId.key().name().equals(key.name())
+        || keyId.key().hasLifetime() == key.deadline().isPresent()) {
+      throw new IllegalArgumentException("keyId is not that of idempotencyKey=" + key.name());
+    }
+    if (key.deadline().isPresent()
+        && keyId.key().deadlineMillis() - session.environment.getWallClockMillis()
+            > Limits.MAX_TIME_TO_DEADLINE.toMillis()) {
+      throw new IllegalArgumentException(
+          "deadline=%s of idempotencyKey=%s is more than %s days ahead"
+              .formatted(key.deadline().get(), key.name(), Limits.MAX_TIME_TO_DEADLINE.toDays()));
+    }
+  }
+
+  static String describeEnd(RequestKey key) {
+    return "idempotencyKey=%s %s %s; the request can no longer apply, so read its records"
+        .formatted(
+            key.name(),
+            key.hasLifetime() ? "may have expired since" : "has passed its deadline of",
+            Instant.ofEpochMilli(key.deadlineMillis()));
+  }
+
+  /**
+   * Runs {@code start} on the environment's thread, unless the client's earlier calls decide this
+   * one. Returns the caller's form of {@code confirmedResult}, which depends on the call's result.
+   */
+  CompletableFuture<TransactionResult<T>> startCall(
+      Runnable start,
+      Consumer<TransactionResult<T>> onDuplicate,
+      CompletableFuture<TransactionResult<T>> confirmedResult) {
+    var unused = confirmedResult.handle(this::reportResult);
+    session.dispatcher.dispatchTask(
+        () -> {
+          if (key.tracksRepeats() && !keyId.key().hasDeadline()) {
+            trackedCall = new TrackedCall<>(this, callerResult);
+            trackedCall.resolveEarlierCalls(start, onDuplicate);
+          } else {
+            start.run();
+          }
+        },
+        result);
+    return callerResult;
+  }
+
+  /**
+   * Adds the key's record to {@code writes}, unless nothing is written. Any thread may call this.
+   */
+  void putRecord(WriteBuffer writes) {
+    if (!writes.isEmpty()) {
+      byte[] value =
+          new IdempotencyRecord(key.fingerprint(), writes.getStoredResult()).encodeValue();
+      writes.putInternalRecord(keyId.key().createPut(value));
+    }
+  }
+
+  /** Returns whether a record may be sent only after {@link #recordStart}. */
+  boolean needsStartTime() {
+    return trackedCall != null && trackedCall.needsStartTime();
+  }
+
+  void recordStart(RecentPosition.PassedTime start) {
+    if (trackedCall != null) {
+      trackedCall.recordStart(start);
+    }
+  }
+
+  /** Returns the key with the deadline that the call's next record must have. */
+  RequestKey getRequestKey() {
+    return (trackedCall == null ? keyId : trackedCall.getKeyId()).key();
+  }
+
+  /** A caller that has completed its future may have resolved the key, so no record may follow. */
+  boolean isAbandoned() {
+    return callerResult.isDone();
+  }
+
+  /** Ends the call with the key's stored outcome, or runs {@code onUnused} if there is none. */
+  void lookUpOutcome(Runnable onUnused) {
+    var unused =
+        new RecordLookup(session, options, deadlineNanos, keyId.key().createRecordKey())
+            .startRequest()
+            .handle((record, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              } else if (IdempotencyRecord.isOutcome(record)) {
+                acceptOutcome(record, onUnused);
+              } else {
+                onUnused.run();
+              }
+              return null;
+            });
+  }
+
+  /** Ends the call with the outcome in {@code record}, unless that is deleted meanwhile. */
+  void acceptOutcome(VersionedValue record, Runnable onUnused) {
+    if (getRequestKey().mayBeOfLaterRequest(record.expiryMillis())) {
+      closeKey(null, onUnused, this::reportFailure);
+    } else {
+      completeRepeat(record, result::complete);
+    }
+  }
+
+  /** Ends a call whose last record was aborted because the request had ended. */
+  void handlePastDeadline() {
+    if (trackedCall == null) {
+      reportUnknownOutcome(formatKeyId(), describeEnd(keyId.key()), /* isForgotten= */ true);
+    } else {
+      trackedCall.finishAfterLimit(result::complete);
+    }
+  }
+
+  /** Ends the call with {@code failure}. A refusal of the request closes the key first. */
+  void failCall(RuntimeException failure, WriteBuffer writes) {
+    if (failure instanceof OutcomeUnknownException unknown && trackedCall != null) {
+      trackedCall.history.addCommit(unknown.getTransactionId(), writes.getStoredResult());
+    }
+    RefusalCause cause = findRefusalCause(failure);
+    if (cause == null) {
+      reportFailure(failure);
+    } else {
+      refuseRequest(cause, null, () -> reportFailure(failure));
+    }
+  }
+
+  /** Ends a call that is one attempt of its caller's transaction, and leaves the key unused. */
+  void failAttempt(RuntimeException failure) {
+    isRefusalFinal = true;
+    reportFailure(failure);
+  }
+
+  /** Runs {@code report} once no earlier commit with the key can apply, unless one has. */
+  void refuseRequest(RefusalCause cause, byte @Nullable [] storedResult, Runnable report) {
+    Runnable onClosed =
+        () -> {
+          isRefusalFinal = true;
+          report.run();
+        };
+    closeKey(
+        key.storesRefusal() ? new IdempotencyRecord(key.fingerprint(), storedResult, cause) : null,
+        onClosed,
+        failure -> {
+          if (failure.getReason() == Reason.PERMISSION_DENIED && !key.storesRefusal()) {
+            onClosed.run(); // A client that cannot commit only looks the key up.
+          } else {
+            reportFailure(failure);
+          }
+        });
+  }
+
+  private void closeKey(
+      @Nullable IdempotencyRecord refusal,
+      Runnable onClosed,
+      Consumer<NotAppliedException> onFailure) {
+    sendClosure(
+        refusal,
+        reply -> {
+          if (reply.status() == Status.FORGOTTEN) {
+            handlePastDeadline();
+          } else if (reply.status() == Status.CLOSED
+              // An earlier copy, whose reply was lost, may have stored it.
+              || (refusal != null
+                  && Arrays.equals(refusal.encodeValue(), reply.record().value()))) {
+            onClosed.run();
+          } else {
+            completeRepeat(reply.record(), result::complete);
+          }
+        },
+        onFailure);
+  }
+
+  void sendClosure(
+      @Nullable IdempotencyRecord refusal,
+      Consumer<CloseKeyReply> onDecision,
+      Consumer<NotAppliedException> onFailure) {
+    session.dispatcher.submitRequest(
+        new KeyClosure(
+            session,
+            options.priority(),
+            deadlineNanos,
+            getRequestKey(),
+            refusal,
+            onDecision,
+            onFailure));
+  }
+
+  /** Ends the call with the outcome in {@code record}. */
+  void completeRepeat(VersionedValue record, Consumer<TransactionResult<T>> onDuplicate) {
+    IdempotencyRecord outcome;
+    try {
+      outcome = IdempotencyRecord.decodeValue(record.value());
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+      return;
+    }
+    isRefusalFinal = true;
+    if (outcome.isOfOtherRequest(key.fingerprint())) {
+      String detail =
+          "a different request with idempotencyKey=%s was %s at position=%s"
+              .formatted(
+                  key.name(),
+                  outcome.refusal() == null ? "committed" : "refused",
+                  record.version());
+      reportFailure(new NotAppliedException(Reason.IDEMPOTENCY_KEY_REUSED, null, detail));
+    } else if (outcome.refusal() != null) {
+      String detail =
+          "the request with idempotencyKey=%s was refused with cause=%s at position=%s; a new try needs a new key"
+              .formatted(key.name(), outcome.refusal(), record.version());
+      result.completeExceptionally(NotAppliedException.ofStoredRefusal(detail, outcome.result()));
+    } else {
+      onDuplicate.accept(
+          new TransactionResult<T>(
+              Kind.DUPLICATE, null, new Position(record.version()), retries, outcome.result()));
+    }
+  }
+
+  void reportUnknownOutcome(String transactionId, String detail, boolean isForgotten) {
+    result.completeExceptionally(new OutcomeUnknownException(transactionId, detail, isForgotten));
+  }
+
+  /** Returns the options of a further request that must end with this call. */
+  TransactionOptions createRemainingOptions() {
+    long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
+    return options.withTimeout(Duration.ofNanos(remainingNanos));
+  }
+
+  private String formatKeyId() {
+    return key.keyId().orElseGet(() -> KeyId.ofKey(key, session.environment.getLogId()).formatId());
+  }
+
+  private void reportFailure(RuntimeException failure) {
+    result.completeExceptionally(Commit.addRetries(failure, retries));
+  }
+
+  /** Returns null if {@code failure} says nothing about the request, as a lack of capacity. */
+  private static @Nullable RefusalCause findRefusalCause(RuntimeException failure) {
+    if (!(failure instanceof NotAppliedException refusal)) {
+      return failure instanceof IllegalArgumentException ? RefusalCause.INVALID_REQUEST : null;
+    }
+    return switch (refusal.getReason()) {
+      case CONDITION_FAILED,
+          OUT_OF_BOUNDS,
+          CONFLICT,
+          CANCELLED,
+          SNAPSHOT_TOO_OLD,
+          INVALID_REQUEST ->
+          RefusalCause.valueOf(refusal.getReason().name());
+      default -> null;
+    };
+  }
+
+  /** Any thread may call this. */
+  private boolean reportResult(@Nullable TransactionResult<T> value, @Nullable Throwable error) {
+    Throwable failure = TransactionRunner.unwrapError(error);
+    TrackedCall<T> call = trackedCall;
+    if (call != null) {
+      boolean isAbandoned = isAbandoned();
+      session.dispatcher.dispatchTask(() -> call.endCall(value, failure, isAbandoned), result);
+    }
+    if (failure == null) {
+      return callerResult.complete(value);
+    }
+    return callerResult.completeExceptionally(
+        key.deadline().isPresent() ? addKeyId(failure) : failure);
+  }
+
+  /** With a deadline, a failure that holds only for this call leaves the outcome unknown. */
+  private Throwable addKeyId(Throwable failure) {
+    if (failure instanceof OutcomeUnknownException unknown
+        && !KeyId.isKeyId(unknown.getTransactionId())) {
+      String joinedId = PrintableIds.joinIds(List.of(unknown.getTransactionId(), formatKeyId()));
+      return new OutcomeUnknownException(joinedId, unknown.getDetail());
+    } else if (failure instanceof NotAppliedException refusal
+        && !isRefusalFinal
+        && refusal.getReason() != Reason.IDEMPOTENCY_KEY_REUSED
+        && refusal.getReason() != Reason.PERMISSION_DENIED) {
+      return new OutcomeUnknownException(formatKeyId(), String.valueOf(refusal.getMessage()))
+          .initCause(refusal);
+    }
+    return failure;
+  }
+}
