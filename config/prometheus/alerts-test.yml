@@ -2,6 +2,21 @@
 rule_files: [alerts.yml]
 evaluation_interval: 30s
 tests:
+  - name: a witness proves a loss, which a cut-off layout server does not know
+    interval: 1m
+    input_series:
+      - series: 'sealstore_cluster_commits_lost{job="tickets", instance="a"}'
+        values: 0 0 1
+      - series: 'sealstore_cluster_commits_lost{job="tickets", instance="b"}'
+        values: 0 0 0
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SealstoreCommitsLost"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SealstoreCommitsLost", alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{}', value: 1}
   - name: one layout server is cut off, and then none answers
     interval: 30s
     input_series:

@@ -9,6 +9,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Transactions cannot commit or a shard cannot be read. Run 'sealstore status'."
+      - alert: SealstoreCommitsLost
+        expr: max by (job) (sealstore_cluster_commits_lost) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Disks were rolled back and acknowledged commits are lost, so the cluster has stopped. Bring back the original disks, restore a backup, or run 'sealstore accept-loss'."
       - alert: SealstoreNoLayoutServer
         # The second operand finds one cluster among several.
         expr: >-
