@@ -26,7 +26,6 @@ import io.sealstore.transaction.replay.ConflictFilter;
 import io.sealstore.transaction.replay.HotKeys;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.reservation.ReservationQueue;
-import io.sealstore.transaction.time.ClusterClock;
 
 /** Starts the roles of one incarnation, for the server and the simulator alike. */
 public final class NodeRoles {
@@ -67,7 +66,6 @@ public final class NodeRoles {
             createRole(role, context.withStaging(settings.gateway().staging()), guard, settings);
       }
     }
-    ClusterClock.startSource(environment);
     environment.addMessageHandler(
         TimeRequest.class,
         (sender, request) ->

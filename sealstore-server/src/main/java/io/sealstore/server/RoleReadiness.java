@@ -30,12 +30,6 @@ final class RoleReadiness {
           "The disk is open and not full, and the node is a spare or holds its whole stripe",
           () -> isStorageReady(context.layouts().getLayout(), self, health));
     }
-    if (node.hasRole(Role.GATEWAY)) {
-      metrics.setReadinessGauge(
-          "clock",
-          "The gateway reads the clocks of most layout servers",
-          () -> !health.lacksClusterTime);
-    }
     if (node.hasRole(Role.READER)) {
       metrics.setReadinessGauge(
           "reader",

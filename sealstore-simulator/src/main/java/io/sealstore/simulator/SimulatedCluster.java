@@ -10,7 +10,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.oracle.LogOracle;
 import io.sealstore.simulator.oracle.ReplyOracle;
@@ -48,7 +48,9 @@ public final class SimulatedCluster implements AutoCloseable {
   /** The oracles of one log. */
   private record Oracles(VerdictOracle verdicts, LogOracle log, ReplyOracle replies) {
     static Oracles create(Simulation simulation, ClusterSpec spec) {
-      var verdicts = new VerdictOracle(simulation, spec.settings().reader().replayFormat());
+      var verdicts =
+          new VerdictOracle(
+              simulation, spec.settings().reader().replayFormat(), spec.topology().tolerance());
       var log = new LogOracle(verdicts::applyDecision);
       return new Oracles(verdicts, log, new ReplyOracle(log, verdicts));
     }
@@ -290,8 +292,12 @@ public final class SimulatedCluster implements AutoCloseable {
     }
     oracles.log().observeMessage(sent.message());
     oracles.replies().observeMessage(sent.message());
-    if (sent.message() instanceof CommitRequest request && nodes.containsKey(sent.senderId())) {
-      oracles.verdicts().getExpiryOracle().observeSweep(request.transaction().id());
+    if (sent.message() instanceof Confirm confirm) {
+      long errorMillis = network.getHost(sent.senderId()).getWallClockError().toMillis();
+      oracles
+          .verdicts()
+          .getClockOracle()
+          .observeReading(sent.receiverId(), confirm.requestId(), sent.senderId(), errorMillis);
     }
   }
 

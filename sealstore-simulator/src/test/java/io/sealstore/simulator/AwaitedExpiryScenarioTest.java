@@ -7,7 +7,6 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -15,9 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Only the third reader runs, so a read waits for a hold 1 s before the sweep reaches it. */
+/** Only the third reader runs, so a hold is purged 1 s after its expiry. */
 class AwaitedExpiryScenarioTest {
   private static final Key AWAITED_HOLD = Key.of("hold", "1");
   private static final Key UNREAD_HOLD = Key.of("unread", "1");
@@ -56,12 +54,12 @@ class AwaitedExpiryScenarioTest {
               writes.put(AWAITED_HOLD, new byte[1], Duration.ofSeconds(1));
               writes.put(UNREAD_HOLD, new byte[1], Duration.ofMillis(1600));
             }));
-    MessageRule deletes = cluster.holdMessages(CommitRequest.class);
+    MessageRule purges = ExpiryFaults.holdPurges(cluster);
     cluster.runFor(Duration.ofMillis(2600));
 
     var read = client.runReadOnly(view -> view.get(AWAITED_HOLD));
     cluster.runFor(Duration.ofMillis(700));
-    deletes.releaseMessages();
+    purges.releaseMessages();
     cluster.runFor(Duration.ofMillis(700));
 
     assertThat(cluster.getNode("reader-2").getCounter("reader_expired_records")).isEqualTo(2);
@@ -69,9 +67,6 @@ class AwaitedExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "single-attempts-fail-while-two-readers-are-down",
-      withExceptions = AssertionError.class)
   void failsNoSingleAttemptWhileThirdReaderSweeps() {
     cluster.getNode("reader-0").kill();
     cluster.getNode("reader-1").kill();

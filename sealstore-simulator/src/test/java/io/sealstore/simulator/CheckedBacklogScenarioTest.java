@@ -1,6 +1,6 @@
 package io.sealstore.simulator;
 
-import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
+import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -14,7 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A commit waits in its gateway for longer than its check for overdue records is valid. */
+/** Commits wait in their gateway for seconds, while an unrelated hold cannot be purged. */
 class CheckedBacklogScenarioTest {
   private static final int CLIENT_COUNT = 8;
   private static final TransactionOptions OPTIONS =
@@ -37,7 +37,7 @@ class CheckedBacklogScenarioTest {
             OPTIONS,
             Map.of(),
             writes -> writes.put(Key.of("hold", "other"), new byte[1], Duration.ofSeconds(1))));
-    holdSweeps(cluster);
+    holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofSeconds(3));
     // After a lost entry, the append window stays small while appends are slow.
     MessageRule writes = cluster.holdMessages(Write.class);

@@ -3,8 +3,8 @@ package io.sealstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
-import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
+import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
@@ -32,10 +32,9 @@ class ClockRoundRateScenarioTest {
   private void checkRequestRate(Duration wallClockError) {
     String nodeId = SPEC.topology().getNodes(Role.LAYOUT).getLast().id();
     var network = cluster.getNetwork();
-    network.observeSends(sent -> requestCount += sent.message() instanceof ClockRequest ? 1 : 0);
+    network.observeSends(sent -> requestCount += sent.message() instanceof ConfirmRequest ? 1 : 0);
     network
-        .holdMessages(
-            sent -> sent.message() instanceof ClockReply && sent.senderId().equals(nodeId))
+        .holdMessages(sent -> sent.message() instanceof Confirm && sent.senderId().equals(nodeId))
         .setDelay(Duration.ofMillis(1200).toNanos());
     int baselineCount = measureRequestCount();
 

@@ -11,10 +11,10 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.SimulatedProcess;
@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
 class ClusterTimeScenarioTest {
@@ -92,7 +91,7 @@ class ClusterTimeScenarioTest {
       gateway.pause();
     }
     cluster.runFor(OUTAGE);
-    MessageRule replies = cluster.holdMessages(ClockReply.class);
+    MessageRule replies = cluster.holdMessages(Confirm.class);
     gateway.resume();
     var commit = startCommit(writes -> writes.put(HOLD, new byte[1]));
     cluster.runFor(Duration.ofMillis(50));
@@ -284,7 +283,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-clock-suspended-host-expires-holds-early.md")
   void keepsTimeToLiveAfterJointSuspensionWhileNoRunningHostReplies() {
     assertKeepsHoldIfRunningHostRepliesAfter(Duration.ofMillis(900));
   }
@@ -298,7 +296,7 @@ class ClusterTimeScenarioTest {
         cluster
             .getNetwork()
             .holdMessages(
-                sent -> sent.message() instanceof ClockReply && sent.senderId().equals("log"));
+                sent -> sent.message() instanceof Confirm && sent.senderId().equals("log"));
     var commit = startCommit(writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE));
     cluster.runFor(delay);
     replies.dropMessages();
@@ -390,7 +388,7 @@ class ClusterTimeScenarioTest {
     cluster
         .getNetwork()
         .holdMessages(
-            sent -> sent.message() instanceof ClockReply && senderIds.contains(sent.senderId()))
+            sent -> sent.message() instanceof Confirm && senderIds.contains(sent.senderId()))
         .setDelay(Duration.ofMillis(5).toNanos());
   }
 

@@ -1,6 +1,6 @@
 package io.sealstore.simulator;
 
-import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
+import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,8 +13,8 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -48,14 +48,14 @@ class DelayedPurchaseScenarioTest {
   @Test
   void abortsDelayedCommitThatReadRecordWhichIsNowOverdue() {
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
-    MessageRule sweeps = holdSweeps(cluster);
+    MessageRule ticks = holdTicksAndPurges(cluster);
     MessageRule purchases = cluster.holdMessages(CommitRequest.class);
     var purchase = startPurchase(client);
     cluster.runFor(Duration.ofSeconds(3));
 
     purchases.releaseMessages();
     cluster.runFor(Duration.ofMillis(100));
-    sweeps.releaseMessages();
+    ticks.releaseMessages();
 
     assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
   }
@@ -64,14 +64,14 @@ class DelayedPurchaseScenarioTest {
   @Test
   void abortsCommitThatAwaitsOffsetUntilItsHoldIsOverdue() {
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
-    MessageRule sweeps = holdSweeps(cluster);
+    MessageRule ticks = holdTicksAndPurges(cluster);
     MessageRule grantRequests = cluster.holdMessages(GrantRequest.class);
     var purchase = startPurchase(client);
     cluster.runFor(Duration.ofSeconds(3));
 
     grantRequests.dropMessages();
     cluster.runFor(Duration.ofSeconds(3));
-    sweeps.dropMessages();
+    ticks.dropMessages();
 
     assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
   }
@@ -86,7 +86,7 @@ class DelayedPurchaseScenarioTest {
         .holdMessages(
             sent -> sent.senderId().startsWith("reader") && sent.receiverId().equals("gateway-0"));
     cluster.runFor(Duration.ofSeconds(1));
-    holdSweeps(cluster);
+    holdTicksAndPurges(cluster);
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
     long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
     var purchase =
@@ -109,7 +109,7 @@ class DelayedPurchaseScenarioTest {
         .isEmpty();
   }
 
-  /** The readers swept all the while, but the hold was not written after those sweeps. */
+  /** The readers swept all the while, but the hold was not written after those ticks. */
   @Test
   void sellsNothingOnOverdueHoldThatReadersHaveJustReplayed() {
     cluster.getNode("reader-1").kill();
@@ -119,7 +119,7 @@ class DelayedPurchaseScenarioTest {
         cluster
             .getNetwork()
             .holdMessages(sent ->
-                !(sent.message() instanceof ClockReply)
+                !(sent.message() instanceof Confirm)
                     && !sent.senderId().startsWith("gateway")
                     && sent.receiverId().startsWith("reader"));
     var _ =
@@ -128,7 +128,7 @@ class DelayedPurchaseScenarioTest {
             Map.of(),
             writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
     cluster.runFor(Duration.ofSeconds(5));
-    MessageRule sweeps = holdSweeps(cluster);
+    MessageRule ticks = holdTicksAndPurges(cluster);
     releases.releaseMessages();
     cluster.waitUntil(
         () -> cluster.getNode("reader-0").getMetric("reader_expiring_records") == 2,
@@ -137,7 +137,7 @@ class DelayedPurchaseScenarioTest {
 
     var purchase = startPurchase(client);
     cluster.runFor(Duration.ofMillis(500));
-    sweeps.releaseMessages();
+    ticks.releaseMessages();
 
     assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
   }
@@ -184,18 +184,18 @@ class DelayedPurchaseScenarioTest {
   /** The lease has ended, so expiry no longer waits for the holder. */
   @Test
   void abortsDelayedCommitOfFormerHolderOfReservation() {
-    MessageRule sweeps = holdSweeps(cluster);
+    MessageRule ticks = holdTicksAndPurges(cluster);
     var purchase = startReservedPurchase(Duration.ZERO, Duration.ofSeconds(3));
     cluster.runFor(Duration.ofMillis(3300));
 
-    sweeps.releaseMessages();
+    ticks.releaseMessages();
 
     assertThatThrownBy(() -> cluster.waitForResult(purchase)).hasMessageContaining("CONFLICT");
   }
 
   @Test
   void commitsLongAttemptOfHolderOfReservationWithinItsLease() {
-    holdSweeps(cluster);
+    holdTicksAndPurges(cluster);
     Duration attemptDuration = Duration.ofMillis(1900);
     var purchase = startReservedPurchase(attemptDuration, attemptDuration);
 

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hold is valid at a call's snapshot, and the request that reads it arrives after its expiry. */
 class DelayedReadRequestScenarioTest {
@@ -30,9 +29,6 @@ class DelayedReadRequestScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-delayed-request-fails-single-attempt.md",
-      withExceptions = AssertionError.class)
   void completesSingleAttemptIfHoldBecomesOverdueDuringTransit() {
     checkSingleAttempt(/* requestDelay= */ Duration.ofMillis(1700));
   }

@@ -1,6 +1,6 @@
 package io.sealstore.simulator;
 
-import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
+import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -26,8 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A hold becomes overdue while the disks refuse its delete, and then their space returns. */
 class ExpiryAfterFullDisksScenarioTest {
@@ -48,22 +46,16 @@ class ExpiryAfterFullDisksScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "overdue-hold-sold-after-disks-recover: no report arrives",
-      withExceptions = AssertionFailedError.class)
   void commitsNoPurchaseAtGatewayWithoutReportOfSuspension() {
     cluster
         .getNetwork()
         .holdMessages(sent ->
             sent.message() instanceof ReaderProgress progress
-                && progress.hasSuspendedOverdueChecks());
+                && progress.dueMillis() < cluster.getSimulation().getWallClockMillis());
     checkRepeatedPurchases();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "overdue-hold-sold-after-disks-recover: the read is untracked",
-      withExceptions = AssertionFailedError.class)
   void commitsNoSlowPurchaseOnUntrackedReadOfOverdueHold() {
     recoverDisksWithOverdueHold();
     var delay = new CompletableFuture<Boolean>();
@@ -90,7 +82,7 @@ class ExpiryAfterFullDisksScenarioTest {
 
   @Test
   void neitherCommitsNorRefusesResubmittedPurchaseOnOverdueHold() {
-    MessageRule sweeps = recoverDisksWithOverdueHold();
+    MessageRule ticks = recoverDisksWithOverdueHold();
     long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
     var purchase =
         new TransactionRecord(
@@ -111,7 +103,7 @@ class ExpiryAfterFullDisksScenarioTest {
                 new CommitRequest(
                     id, Priority.NORMAL, /* isResubmission= */ true, purchase, List.of()));
     cluster.runFor(Duration.ofSeconds(6));
-    sweeps.releaseMessages();
+    ticks.releaseMessages();
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
@@ -143,9 +135,6 @@ class ExpiryAfterFullDisksScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "delete-only-commit-on-overdue-hold-after-disks-recover",
-      withExceptions = AssertionError.class)
   void commitsNoDeleteThatDependsOnOverdueHold() {
     commitWrites(writes -> writes.put(UNSOLD, new byte[1]));
 
@@ -158,16 +147,15 @@ class ExpiryAfterFullDisksScenarioTest {
   void commitsNoDeleteThatDependsOnOverdueHoldWithoutFullDisks() {
     commitWrites(writes -> writes.put(UNSOLD, new byte[1]));
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
-    MessageRule sweeps = holdSweeps(cluster);
+    MessageRule ticks = holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofMillis(5500));
 
-    repeatPurchases(sweeps, writes -> writes.delete(UNSOLD));
+    repeatPurchases(ticks, writes -> writes.delete(UNSOLD));
 
     assertThat(hasRecord(UNSOLD)).as("isUnsold").isTrue();
   }
 
   @Test
-  @ExpectedToFail(value = "alternating-disks-starve-puts", withExceptions = AssertionError.class)
   void acceptsPutsBetweenFullPeriodsWhileRecordsExpire() {
     assertThat(countPutsBetweenFullPeriods(Duration.ofMillis(100))).isEqualTo(6);
   }
@@ -208,7 +196,7 @@ class ExpiryAfterFullDisksScenarioTest {
     assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
   }
 
-  private void repeatPurchases(MessageRule sweeps, Consumer<WriteOperations> writer) {
+  private void repeatPurchases(MessageRule ticks, Consumer<WriteOperations> writer) {
     for (int index = 0; index < 60; index++) {
       var _ =
           client.runTransaction(transaction ->
@@ -220,7 +208,7 @@ class ExpiryAfterFullDisksScenarioTest {
                   }));
       cluster.runFor(Duration.ofMillis(100));
     }
-    sweeps.releaseMessages();
+    ticks.releaseMessages();
     cluster.runFor(Duration.ofSeconds(2));
   }
 
@@ -229,10 +217,10 @@ class ExpiryAfterFullDisksScenarioTest {
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
     cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
     cluster.runFor(Duration.ofSeconds(5));
-    MessageRule sweeps = holdSweeps(cluster);
+    MessageRule ticks = holdTicksAndPurges(cluster);
     cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
     cluster.runFor(Duration.ofMillis(500));
-    return sweeps;
+    return ticks;
   }
 
   private boolean hasRecord(Key key) {

@@ -12,7 +12,6 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.Host;
@@ -95,7 +94,7 @@ class ExpiryScenarioTest {
 
   /** One round at a time would take 30 commits of at least 50 ms each. */
   @Test
-  void sweepsBacklogWithoutWaitingForEachCommit() {
+  void purgesBacklogWithoutWaitingForEachCommit() {
     ClusterSpec spec =
         new ClusterSpec(
             ClusterSpec.of(1, 1, 1, 0).topology(),
@@ -115,7 +114,7 @@ class ExpiryScenarioTest {
                       Instant.ofEpochMilli(expiryMillis))));
     }
     cluster.pollUntil(
-        "all records expire",
+        "all records are purged",
         () -> !cluster.getVerdictOracle().getExpiryOracle().hasRecordExpiringBy(expiryMillis));
 
     assertThat(cluster.getSimulation().getWallClockMillis() - expiryMillis)
@@ -141,18 +140,14 @@ class ExpiryScenarioTest {
   }
 
   @Test
-  void keepsRecordThatIsOverwrittenDuringItsSweep() {
+  void keepsRecordThatIsOverwrittenDuringItsPurge() {
     startCluster(1);
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofMillis(100)));
-    MessageRule sweeps =
-        cluster
-            .getNetwork()
-            .holdMessages(sent ->
-                sent.message() instanceof CommitRequest request
-                    && request.transaction().mutations().getFirst().isDelete());
+    MessageRule purges = ExpiryFaults.holdPurges(cluster);
     cluster.runFor(Duration.ofMillis(500));
     commitWrites(writes -> writes.put(HOLD, new byte[2]));
-    sweeps.releaseMessages();
+    assertThat(purges.getHeldMessages()).isNotEmpty();
+    purges.releaseMessages();
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(isPresent(HOLD)).isTrue();
@@ -181,6 +176,18 @@ class ExpiryScenarioTest {
     assertThat(isPresent(oldKey)).isFalse();
     assertThat(isPresent(recentKey)).isTrue();
     assertThat(commitOrder().isDuplicate()).isTrue();
+  }
+
+  /** No commit advances log time, so the reader must report that the record is due. */
+  @Test
+  void expiresIdempotencyRecordOfVersionOneInIdleCluster() {
+    startCluster(1);
+    Key key = putVersionOneRecord("order-1", Duration.ofHours(24).minusSeconds(20));
+
+    cluster.runFor(Duration.ofSeconds(19));
+    assertThat(isPresent(key)).isTrue();
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(isPresent(key)).isFalse();
   }
 
   private Key putVersionOneRecord(String name, Duration age) {

@@ -7,16 +7,14 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
+import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * At tolerance 0 on three hosts, the wall clock of the only layout server has drifted 3 s ahead.
@@ -57,9 +55,6 @@ class FastLayoutClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-confirmation-by-two-disagreeing-clocks.md",
-      withExceptions = AssertionError.class)
   void expiresHoldOnTimeIfCorrectClockRepliesLast() {
     delayClockReplies("reader");
 
@@ -67,9 +62,6 @@ class FastLayoutClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-tolerance-zero-fast-clock.md",
-      withExceptions = AssertionError.class)
   void expiresHoldOnTimeAfterPauseOfLayoutServer() {
     delayClockReplies("layout");
     pauseLayoutServer();
@@ -85,9 +77,6 @@ class FastLayoutClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-tolerance-zero-fast-clock.md",
-      withExceptions = CompletionException.class)
   void expiresHoldOnTimeWhileLayoutServerIsDownAfterPause() {
     pauseLayoutServer();
     cluster.runFor(Duration.ofSeconds(3));
@@ -105,8 +94,7 @@ class FastLayoutClockScenarioTest {
   private void delayClockReplies(String senderId) {
     cluster
         .getNetwork()
-        .holdMessages(
-            sent -> sent.message() instanceof ClockReply && sent.senderId().equals(senderId))
+        .holdMessages(sent -> sent.message() instanceof Confirm && sent.senderId().equals(senderId))
         .setDelay(Duration.ofMillis(5).toNanos());
   }
 

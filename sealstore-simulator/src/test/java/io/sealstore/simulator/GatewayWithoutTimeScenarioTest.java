@@ -8,7 +8,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
-import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
+import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -75,7 +75,7 @@ class GatewayWithoutTimeScenarioTest {
     cluster
         .getNetwork()
         .holdMessages(sent ->
-            (sent.message() instanceof ClockRequest && gatewayIds.contains(sent.senderId()))
+            (sent.message() instanceof ConfirmRequest && gatewayIds.contains(sent.senderId()))
                 || (sent.message() instanceof CommitRequest
                     && gatewayIds.contains(sent.receiverId()))
                 || (sent.message() instanceof ReadRequest

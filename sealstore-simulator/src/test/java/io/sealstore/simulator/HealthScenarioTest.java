@@ -9,8 +9,8 @@ import io.sealstore.protocol.log.ClusterStatus.CutLink;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.message.LayoutMessage.EchoReply;
+import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.Release;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
@@ -247,7 +247,7 @@ class HealthScenarioTest {
         cluster
             .getNetwork()
             .holdMessages(sent ->
-                sent.message() instanceof ClockReply && sent.receiverId().equals(gateway.getId()));
+                sent.message() instanceof Confirm && sent.receiverId().equals(gateway.getId()));
     gateway.kill();
     gateway.start();
 
@@ -256,10 +256,10 @@ class HealthScenarioTest {
     assertThat(fetchStatus().listAllProblems())
         .extracting(Problem::cause)
         .anyMatch(cause -> cause.contains(gateway.getId()));
-    assertThat(gateway.getMetric("clock_ready")).isZero();
+    assertThat(gateway.getMetric("gateway_ready")).isZero();
     rule.releaseMessages();
     waitUntilHealthy();
-    assertThat(gateway.getMetric("clock_ready")).isOne();
+    assertThat(gateway.getMetric("gateway_ready")).isOne();
   }
 
   private void commitRecords(int count) {

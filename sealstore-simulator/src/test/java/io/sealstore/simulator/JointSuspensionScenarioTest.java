@@ -8,11 +8,10 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
+import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.MessageRule;
-import io.sealstore.simulator.runtime.SimulationFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster of spec/clock_model.pml: node-2 is down, and all others but node-0 are suspended. */
 class JointSuspensionScenarioTest {
@@ -97,9 +95,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-second-suspension-undetected.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveAfterSecondSuspensionDuringSilence() {
     suspendHosts(SUSPENSION);
     cluster.runFor(Duration.ofSeconds(2));
@@ -123,17 +118,11 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-late-replies-hide-suspension.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveAfterSuspensionOfUnderOneSecondIfRepliesAreLate() {
     checkSuspensionWithReplyDelay(Duration.ofMillis(900), /* replyDelay= */ Duration.ofMillis(600));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-late-replies-hide-suspension.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveAfterSuspensionOfOverOneSecondIfRepliesAreLate() {
     checkSuspensionWithReplyDelay(
         Duration.ofMillis(1800), /* replyDelay= */ Duration.ofMillis(1200));
@@ -154,9 +143,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-joint-suspension-undetected.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveAfterSuspensionsOfUnderOneTenthOfTime() {
     checkRepeatedSuspensions(/* interval= */ Duration.ofSeconds(10));
   }
@@ -189,9 +175,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-joint-suspension-undetected.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveIfCorrectedClockErrorEqualsSuspension() {
     checkCorrectionDuringSuspension(/* formerError= */ SUSPENSION);
   }
@@ -217,9 +200,6 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-joint-suspension-undetected.md",
-      withExceptions = SimulationFailure.class)
   void keepsTimeToLiveIfPauseOfLayoutServerEqualsSuspension() {
     checkPauseDuringSuspension(/* extraPause= */ Duration.ZERO);
   }
@@ -282,7 +262,7 @@ class JointSuspensionScenarioTest {
     return cluster
         .getNetwork()
         .holdMessages(
-            sent -> sent.message() instanceof ClockReply && sent.senderId().equals("node-0"));
+            sent -> sent.message() instanceof Confirm && sent.senderId().equals("node-0"));
   }
 
   /** The hold is sent at the start of the running host's {@code silence}. */

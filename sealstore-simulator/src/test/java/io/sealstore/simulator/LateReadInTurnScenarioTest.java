@@ -16,7 +16,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow transaction reads or compares holds whose deletes wait for its own reservation. */
 class LateReadInTurnScenarioTest {
@@ -73,9 +72,6 @@ class LateReadInTurnScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "python-commit-in-turn-waits-for-blocked-expiry",
-      withExceptions = AssertionError.class)
   void commitsConditionOnHoldThatHasBecomeOverdueInTurn() {
     assertThat(commitConditionInTurn(Duration.ofMillis(1400))).isCompleted();
   }

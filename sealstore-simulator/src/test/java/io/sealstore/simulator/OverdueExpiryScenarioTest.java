@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -149,7 +150,7 @@ class OverdueExpiryScenarioTest {
       writes.put(hold, new byte[1], startTime.plusMillis(400));
     });
     long delayNanos = Duration.ofMillis(700).toNanos();
-    holdSweeps().setDelay(delayNanos);
+    holdTicksAndPurges(cluster).setDelay(delayNanos);
     cluster.holdMessages(ReserveRequest.class).setDelay(delayNanos);
     cluster.runFor(Duration.between(getTime(), startTime.plusMillis(600)));
 
@@ -167,7 +168,7 @@ class OverdueExpiryScenarioTest {
     Key hold = Key.of("hold", "section", "1");
     var options = TransactionOptions.DEFAULT;
     commitWrites(writes -> writes.put(hold, new byte[1], Duration.ofSeconds(1)));
-    MessageRule sweeps = holdSweeps();
+    MessageRule ticks = holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofSeconds(3));
 
     var read = client.runReadOnly(view -> view.get(hold));
@@ -180,7 +181,7 @@ class OverdueExpiryScenarioTest {
     cluster.runFor(Duration.ofMillis(500));
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(TICKET))).value())
         .isEmpty();
-    sweeps.dropMessages();
+    ticks.dropMessages();
     cluster.waitUntil(
         () -> read.isDone() && scan.isDone() && purchase.isDone(), Duration.ofSeconds(5));
 
@@ -202,7 +203,7 @@ class OverdueExpiryScenarioTest {
                     Key.of("hold", "section", "s" + (10_000 + index)),
                     new byte[1],
                     startTime.plusMillis(20L * index))));
-    holdSweeps().setDelay(Duration.ofMillis(sweepDelayMillis).toNanos());
+    holdTicksAndPurges(cluster).setDelay(Duration.ofMillis(sweepDelayMillis).toNanos());
     cluster.runFor(Duration.ofSeconds(4));
 
     for (int count = 0; count < 3; count++) {
@@ -225,7 +226,7 @@ class OverdueExpiryScenarioTest {
         IntStream.range(0, keys.size())
             .forEach(index ->
                 writes.put(keys.get(index), new byte[1], startTime.plusMillis(20L * index))));
-    holdSweeps().setDelay(Duration.ofMillis(1200).toNanos());
+    holdTicksAndPurges(cluster).setDelay(Duration.ofMillis(1200).toNanos());
     cluster.runFor(Duration.ofSeconds(4));
 
     var values = cluster.waitForResult(client.runReadOnly(view -> view.getAll(keys))).value();
@@ -296,10 +297,10 @@ class OverdueExpiryScenarioTest {
     cluster.runFor(Duration.ofSeconds(failedRole == Role.READER ? 3 : 0));
     buyer.getProcess().runEvent(() -> outage.complete(null));
     cluster.runFor(Duration.ofSeconds(3));
-    MessageRule sweeps = holdSweeps();
+    MessageRule ticks = holdTicksAndPurges(cluster);
     cluster.getNodes(failedRole).forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(5));
-    sweeps.dropMessages();
+    ticks.dropMessages();
 
     assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
   }
@@ -310,7 +311,7 @@ class OverdueExpiryScenarioTest {
       writes.put(PRESALE, new byte[1], Duration.ofSeconds(1));
       writes.put(TICKET, new byte[1], Duration.ofMinutes(1));
     });
-    holdSweeps();
+    holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofSeconds(3));
 
     var result =
@@ -330,13 +331,13 @@ class OverdueExpiryScenarioTest {
   @Test
   void returnsNoOverdueRecordInTableScan() {
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
-    MessageRule sweeps = holdSweeps();
+    MessageRule ticks = holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofSeconds(3));
     List<Key> keys = new ArrayList<>();
 
     var scan = startTableScan(keys);
     cluster.runFor(Duration.ofMillis(500));
-    sweeps.dropMessages();
+    ticks.dropMessages();
     cluster.waitForResult(scan);
 
     assertThat(keys).isEmpty();
@@ -421,7 +422,7 @@ class OverdueExpiryScenarioTest {
       writes.put(PRESALE, new byte[1]);
       writes.put(TICKET, new byte[1], Duration.ofSeconds(1));
     });
-    holdSweeps();
+    holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofSeconds(3));
     List<Key> keys = new ArrayList<>();
 
@@ -434,7 +435,7 @@ class OverdueExpiryScenarioTest {
   @Test
   void scansTableWithOverdueRecordBehindBacklogOfAnotherTable() {
     cluster.getNode("reader-1").kill();
-    MessageRule sweeps = holdSweeps();
+    MessageRule ticks = holdTicksAndPurges(cluster);
     for (int batch = 0; batch < 30; batch++) {
       String section = "section-" + batch;
       commitWrites(writes ->
@@ -447,7 +448,7 @@ class OverdueExpiryScenarioTest {
     cluster.runFor(Duration.ofSeconds(2));
     List<Key> keys = new ArrayList<>();
 
-    sweeps.releaseMessages();
+    ticks.releaseMessages();
     cluster.waitForResult(startTableScan(keys));
 
     assertThat(keys).isEmpty();
@@ -538,17 +539,6 @@ class OverdueExpiryScenarioTest {
           page.forEach(record -> keys.add(record.key()));
           return CompletableFuture.<Void>completedFuture(null);
         });
-  }
-
-  private MessageRule holdSweeps() {
-    return holdSweeps(cluster);
-  }
-
-  static MessageRule holdSweeps(SimulatedCluster cluster) {
-    return cluster
-        .getNetwork()
-        .holdMessages(sent ->
-            sent.message() instanceof CommitRequest && sent.senderId().startsWith("reader"));
   }
 
   private void startBuyers(

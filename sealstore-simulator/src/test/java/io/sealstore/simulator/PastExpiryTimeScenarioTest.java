@@ -1,6 +1,6 @@
 package io.sealstore.simulator;
 
-import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
+import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static io.sealstore.simulator.OverdueExpiryScenarioTest.startTableScan;
 import static io.sealstore.simulator.OverdueExpiryScenarioTest.startWriter;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +12,6 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.LogMessage.Release;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -42,9 +41,9 @@ class PastExpiryTimeScenarioTest {
 
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
 
-  /** The second reader must not lose its sweeps to the first, whichever a gateway asks. */
+  /** The second reader must not lose its purges to the first, whichever a gateway asks. */
   @Test
-  void reportsNoOverdueTableAtAnyReaderWhileRecordsAreWrittenWithPastExpiryTime() {
+  void reportsNoLatePurgeAtAnyReaderWhileRecordsAreWrittenWithPastExpiryTime() {
     startWriter(cluster, (writes, key) -> writes.put(key, new byte[1], Instant.ofEpochMilli(1)));
     cluster.runFor(Duration.ofSeconds(2));
     List<Duration> delays = new ArrayList<>();
@@ -52,12 +51,7 @@ class PastExpiryTimeScenarioTest {
         .getNetwork()
         .observeSends(sent -> {
           if (sent.message() instanceof ReaderProgress progress) {
-            progress
-                .earliestExpiries()
-                .forEach(expiry ->
-                    delays.add(
-                        Duration.between(
-                            Instant.ofEpochMilli(expiry.earliestMillis()), getTime())));
+            delays.add(Duration.between(Instant.ofEpochMilli(progress.dueMillis()), getTime()));
           }
         });
 
@@ -67,8 +61,8 @@ class PastExpiryTimeScenarioTest {
   }
 
   @Test
-  void scansTableWhileRecordsAreWrittenWithPastExpiryTimeAndNoLogTime() {
-    try (var disagreeing = startClusterWithoutLogTime()) {
+  void scansTableWhileRecordsAreWrittenWithPastExpiryTimeAndClocksDisagree() {
+    try (var disagreeing = startClusterWithDisagreeingClocks()) {
       startWriter(
           disagreeing, (writes, key) -> writes.put(key, new byte[1], Instant.ofEpochMilli(1)));
       disagreeing.runFor(Duration.ofSeconds(2));
@@ -82,12 +76,11 @@ class PastExpiryTimeScenarioTest {
     }
   }
 
-  /** A barrier of the reader has ended, at an offset that it has not applied. */
   @Test
-  void returnsNoOverdueRecordThatReaderHasJustReplayedWithoutLogTime() {
-    try (var disagreeing = startClusterWithoutLogTime()) {
+  void returnsNoOverdueRecordThatReaderHasJustReplayedWhileClocksDisagree() {
+    try (var disagreeing = startClusterWithDisagreeingClocks()) {
       AsyncSealstoreClient owner = disagreeing.connectClient().getApi();
-      MessageRule sweeps = holdSweeps(disagreeing);
+      MessageRule expiryMessages = holdTicksAndPurges(disagreeing);
       Function<Key, CompletableFuture<?>> putExpiredRecord =
           key ->
               owner.commitConditionally(
@@ -110,7 +103,7 @@ class PastExpiryTimeScenarioTest {
 
       var read = disagreeing.connectClient().getApi().runReadOnly(view -> view.get(PRESALE));
       disagreeing.runFor(Duration.ofMillis(500));
-      sweeps.releaseMessages();
+      expiryMessages.releaseMessages();
 
       assertThat(disagreeing.waitForResult(read).value()).isEmpty();
     }
@@ -156,23 +149,16 @@ class PastExpiryTimeScenarioTest {
     }
   }
 
-  /** The readers replay the hold before they have read the corrected clocks. */
   @Test
   void expiresHoldOnTimeAfterClocksAreSetBack() {
     setLayoutClockErrors(Duration.ofSeconds(50));
     cluster.runFor(Duration.ofSeconds(1));
     commitWrites(writes -> writes.put(TICKET, new byte[1]));
     cluster.runFor(Duration.ofSeconds(1));
-    MessageRule readings =
-        cluster
-            .getNetwork()
-            .holdMessages(sent ->
-                sent.message() instanceof ClockReply && sent.receiverId().startsWith("reader"));
     setLayoutClockErrors(Duration.ZERO);
     cluster.runFor(Duration.ofMillis(300));
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(2)));
     cluster.runFor(Duration.ofMillis(10));
-    readings.dropMessages();
 
     cluster.runFor(Duration.ofMillis(1900));
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(PRESALE))).value())
@@ -191,21 +177,21 @@ class PastExpiryTimeScenarioTest {
   void returnsNoRecordWithPastExpiryTimeInTableScanOfIdleLog() {
     commitWrites(writes -> writes.put(TICKET, new byte[1]));
     cluster.runFor(Duration.ofSeconds(5));
-    MessageRule sweeps = holdSweeps(cluster);
+    MessageRule expiryMessages = holdTicksAndPurges(cluster);
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Instant.ofEpochMilli(1)));
     cluster.runFor(Duration.ofMillis(1500));
     List<Key> keys = new ArrayList<>();
 
     var scan = startTableScan(client, keys);
     cluster.runFor(Duration.ofMillis(500));
-    sweeps.dropMessages();
+    expiryMessages.dropMessages();
     cluster.waitForResult(scan);
 
     assertThat(keys).isEmpty();
   }
 
-  /** One layout server is down and another's clock is ahead, when all gateways restart. */
-  private static SimulatedCluster startClusterWithoutLogTime() {
+  /** One replica is down and another's clock is ahead, when all gateways restart. */
+  private static SimulatedCluster startClusterWithDisagreeingClocks() {
     List<Topology.Node> nodes = new ArrayList<>();
     for (String nodeId : List.of("node-0", "node-1", "node-2")) {
       nodes.add(

@@ -1,6 +1,6 @@
 package io.sealstore.simulator;
 
-import static io.sealstore.simulator.OverdueExpiryScenarioTest.holdSweeps;
+import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,7 +22,6 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
-import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -43,8 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** No overdue hold is returned or sold, although its shard's readers or the snapshot are behind. */
 class ReaderCatchUpScenarioTest {
@@ -57,7 +54,7 @@ class ReaderCatchUpScenarioTest {
           1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
 
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
-  private final MessageRule sweeps = holdSweeps(cluster);
+  private final MessageRule expiryMessages = holdTicksAndPurges(cluster);
 
   /** The entries arrive at different times between two rounds of clock readings. */
   @ParameterizedTest
@@ -99,7 +96,7 @@ class ReaderCatchUpScenarioTest {
             view -> view.getAll(List.of(HOLD, HOLD.withSortKey(new byte[1]), TICKET)));
     cluster.runFor(Duration.ofMillis(500));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
   }
@@ -118,7 +115,7 @@ class ReaderCatchUpScenarioTest {
             });
     cluster.runFor(Duration.ofMillis(500));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
     cluster.waitForResult(scan);
 
     assertThat(keys).isEmpty();
@@ -131,7 +128,7 @@ class ReaderCatchUpScenarioTest {
     var isHeld = client.runReadOnly(view -> readHoldAfterTicket(view, isScanned));
     cluster.runFor(Duration.ofMillis(500));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
@@ -149,7 +146,7 @@ class ReaderCatchUpScenarioTest {
             client.runReadOnly(singleAttempt, view -> readHoldAfterTicket(view, isScanned)));
     cluster.runFor(Duration.ofMillis(500));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     for (CompletableFuture<?> read : reads) {
       assertThatThrownBy(() -> cluster.waitForResult(read))
@@ -171,7 +168,7 @@ class ReaderCatchUpScenarioTest {
 
   @Test
   void returnsHoldThatExpiresAfterSnapshotOfSingleAttempt() {
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
     AsyncTransaction transaction = client.beginTransaction(TransactionOptions.DEFAULT);
     cluster.waitForResult(transaction.get(TICKET));
@@ -183,7 +180,7 @@ class ReaderCatchUpScenarioTest {
 
   @Test
   void answersSecondReadOfSingleAttemptWhileDisksRefuseDeletes() {
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
     cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
     cluster.runFor(Duration.ofSeconds(5));
@@ -224,7 +221,7 @@ class ReaderCatchUpScenarioTest {
         });
     cluster.runFor(Duration.ofMillis(500));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
@@ -243,14 +240,14 @@ class ReaderCatchUpScenarioTest {
         });
     cluster.runFor(Duration.ofMillis(500));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
 
   @Test
   void commitsFirstOptimisticAttemptIfHoldExpiresAfterItsSnapshot() {
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
     var delay = new CompletableFuture<Boolean>();
     var sale =
@@ -359,7 +356,7 @@ class ReaderCatchUpScenarioTest {
     requests.releaseMessages();
     cluster.runFor(Duration.ofSeconds(5));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     assertThat(cluster.waitForResult(scan).value().records()).isEmpty();
   }
@@ -374,15 +371,12 @@ class ReaderCatchUpScenarioTest {
     requests.releaseMessages();
     cluster.runFor(Duration.ofSeconds(1));
 
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     assertThat(cluster.waitForResult(scan).value().records()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-table-scan-starves-while-deletes-lag.md",
-      withExceptions = AssertionFailedError.class)
   void scansPartitionInCallThatCanWriteWhileEachDeleteTakesSixSeconds() {
     startLateExpiry(Duration.ofSeconds(6));
 
@@ -412,7 +406,7 @@ class ReaderCatchUpScenarioTest {
             List.of(Precondition.ofUnchangedRange(section, position)),
             writes -> writes.put(TICKET, new byte[1]));
     cluster.runFor(Duration.ofMillis(500));
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
 
     assertThatThrownBy(() -> cluster.waitForResult(purchase))
         .hasMessageContaining("CONDITION_FAILED");
@@ -433,7 +427,7 @@ class ReaderCatchUpScenarioTest {
             hasTwoShards ? List.of(isFree, Precondition.ofAbsence(TICKET)) : List.of(isFree),
             writes -> writes.put(TICKET, new byte[1]));
     cluster.runFor(Duration.ofMillis(500));
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(purchase).isCompleted();
@@ -442,6 +436,7 @@ class ReaderCatchUpScenarioTest {
   /** The purchase has read the hold in time, from a reader that has failed since. */
   @Test
   void withholdsDelayedCommitWhoseOverdueHoldAwaitsItsReplay() {
+    long expiryMillis = cluster.getSimulation().getWallClockMillis() + 2000;
     MessageRule entries = commitUnreplayedHold();
     long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
     var purchase =
@@ -449,7 +444,7 @@ class ReaderCatchUpScenarioTest {
             new TransactionId(1, 0, 1),
             snapshot,
             snapshot,
-            new ReadSet(new long[] {HOLD.getHash()}, List.of()),
+            new ReadSet(new long[] {HOLD.getHash()}, List.of()).limitValidUntil(expiryMillis),
             List.of(Mutation.ofPut(TICKET, new byte[1])),
             List.of());
     cluster
@@ -495,7 +490,7 @@ class ReaderCatchUpScenarioTest {
     commitWrites(writes -> writes.put(TICKET, new byte[1]));
     competingCommit.complete(true);
     cluster.runFor(Duration.ofMillis(500));
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
     return cluster.waitForResult(isHeld).value();
   }
 
@@ -508,7 +503,7 @@ class ReaderCatchUpScenarioTest {
                     Key.of("hold", "section", "s" + index),
                     new byte[1],
                     Duration.ofMillis(20L * index + 1))));
-    sweeps.setDelay(deleteDelay.toNanos());
+    expiryMessages.setDelay(deleteDelay.toNanos());
     cluster.runFor(Duration.ofSeconds(4));
   }
 
@@ -523,7 +518,7 @@ class ReaderCatchUpScenarioTest {
                 sent.message() instanceof ScanReply && sent.senderId().startsWith("gateway"));
     var read = client.runReadOnly(view -> readHoldAfterTicket(view, /* isScanned= */ true));
     cluster.runFor(Duration.ofMillis(100));
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
     cluster.runFor(delay);
     replies.releaseMessages();
     return cluster.waitForResult(read).value();
@@ -534,7 +529,7 @@ class ReaderCatchUpScenarioTest {
     cluster.runFor(Duration.ofSeconds(5));
   }
 
-  /** The readers go on answering the gateways and reading the clocks, as just after a pause. */
+  /** The readers go on answering the gateways, as just after a pause. */
   private MessageRule commitUnreplayedHold() {
     commitWrites(writes -> writes.put(TICKET.withSortKey(new byte[1]), new byte[1]));
     cluster.runFor(Duration.ofSeconds(1));
@@ -547,9 +542,7 @@ class ReaderCatchUpScenarioTest {
         cluster
             .getNetwork()
             .holdMessages(sent ->
-                readerIds.contains(sent.receiverId())
-                    && !(sent.message() instanceof ClockReply)
-                    && !sent.senderId().startsWith("gateway"));
+                readerIds.contains(sent.receiverId()) && !sent.senderId().startsWith("gateway"));
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
     cluster.runFor(Duration.ofSeconds(5));
     return entries;
@@ -559,7 +552,7 @@ class ReaderCatchUpScenarioTest {
     cluster.runFor(delay);
     entries.releaseMessages();
     cluster.runFor(Duration.ofMillis(500));
-    sweeps.releaseMessages();
+    expiryMessages.releaseMessages();
   }
 
   private void commitWrites(Consumer<WriteOperations> writer) {

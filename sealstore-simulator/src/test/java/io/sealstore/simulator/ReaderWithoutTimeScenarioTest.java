@@ -8,7 +8,6 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
-import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -16,14 +15,11 @@ import io.sealstore.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The readers follow the log, but get no clock readings, so they delete nothing. */
+/** Readers restart, pause or are suspended, while no tick advances log time. */
 class ReaderWithoutTimeScenarioTest {
   private static final Duration INTERRUPTION = Duration.ofSeconds(5);
   private static final String READER_ID_PATTERN = "reader.*";
@@ -36,7 +32,6 @@ class ReaderWithoutTimeScenarioTest {
           1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
 
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
-  private final Set<String> nodeIds = new TreeSet<>();
 
   @Test
   void withholdsOnlyOverdueHoldAfterRestart() {
@@ -48,9 +43,9 @@ class ReaderWithoutTimeScenarioTest {
               writes.put(OVERDUE_HOLD, new byte[1], Duration.ofSeconds(2));
               writes.put(VALID_HOLD, new byte[1], Duration.ofMinutes(1));
             }));
-    MessageRule clockRequests = holdClockRequests(READER_ID_PATTERN);
+    MessageRule expiryMessages = ExpiryFaults.holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofMillis(500));
-    for (String readerId : nodeIds) {
+    for (String readerId : List.of("reader-0", "reader-1")) {
       cluster.getNode(readerId).kill();
       cluster.getNode(readerId).start();
     }
@@ -60,48 +55,50 @@ class ReaderWithoutTimeScenarioTest {
     var validRead = client.runReadOnly(view -> view.get(VALID_HOLD));
     assertThat(cluster.waitForResult(validRead).value()).isPresent();
     cluster.runFor(Duration.ofSeconds(1));
-    clockRequests.dropMessages();
+    expiryMessages.dropMessages();
 
     assertThat(cluster.waitForResult(overdueRead).value()).isEmpty();
   }
 
   @Test
   void withholdsOverdueHoldInFirstSecondAfterPause() {
-    MessageRule clockRequests = interruptReaders(SimulatedProcess::pause, Duration.ZERO);
+    MessageRule expiryMessages = interruptReaders(SimulatedProcess::pause, Duration.ZERO);
 
-    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
+    checkReadOfOverdueHold(expiryMessages, Duration.ofMillis(300));
   }
 
   @Test
   void withholdsOverdueHoldOverOneSecondAfterPause() {
-    MessageRule clockRequests = interruptReaders(SimulatedProcess::pause, Duration.ZERO);
+    MessageRule expiryMessages = interruptReaders(SimulatedProcess::pause, Duration.ZERO);
 
-    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(1800));
+    checkReadOfOverdueHold(expiryMessages, Duration.ofMillis(1800));
   }
 
   @Test
   void withholdsOverdueHoldAfterPauseOfGatewaysToo() {
-    MessageRule clockRequests =
+    MessageRule expiryMessages =
         interruptNodes("(reader|gateway).*", SimulatedProcess::pause, Duration.ZERO);
 
-    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(1800));
+    checkReadOfOverdueHold(expiryMessages, Duration.ofMillis(1800));
   }
 
   @Test
   void withholdsOverdueHoldAfterSuspension() {
-    MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
+    MessageRule expiryMessages =
+        interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
 
-    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
+    checkReadOfOverdueHold(expiryMessages, Duration.ofMillis(300));
   }
 
   @Test
   void withholdsOverdueHoldFromScanAndReadOfTwoKeysAfterSuspension() {
-    MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
+    MessageRule expiryMessages =
+        interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
 
     var scan = client.runReadOnly(view -> view.scan(ScanQuery.ofPartition("hold", "1")));
     var read = client.runReadOnly(view -> view.getAll(List.of(OVERDUE_HOLD, VALID_HOLD)));
     cluster.runFor(Duration.ofMillis(300));
-    clockRequests.dropMessages();
+    expiryMessages.dropMessages();
 
     assertThat(cluster.waitForResult(scan).value().records()).isEmpty();
     assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
@@ -109,7 +106,8 @@ class ReaderWithoutTimeScenarioTest {
 
   @Test
   void commitsNoSaleOnOverdueHoldAfterSuspension() {
-    MessageRule clockRequests = interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
+    MessageRule expiryMessages =
+        interruptReaders(SimulatedProcess::suspend, INTERRUPTION.negated());
     Key ticket = Key.of("ticket", "1");
 
     var sale =
@@ -118,7 +116,7 @@ class ReaderWithoutTimeScenarioTest {
             List.of(Precondition.ofValue(OVERDUE_HOLD, new byte[1])),
             writes -> writes.put(ticket, new byte[1]));
     cluster.runFor(Duration.ofMillis(300));
-    clockRequests.dropMessages();
+    expiryMessages.dropMessages();
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(sale).isDone();
@@ -127,14 +125,11 @@ class ReaderWithoutTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-suspended-gateway-and-reader-return-overdue-hold.md",
-      withExceptions = AssertionError.class)
   void withholdsOverdueHoldAfterSuspensionOfGatewaysToo() {
-    MessageRule clockRequests =
+    MessageRule expiryMessages =
         interruptNodes("(reader|gateway).*", SimulatedProcess::suspend, INTERRUPTION.negated());
 
-    checkReadOfOverdueHold(clockRequests, Duration.ofMillis(300));
+    checkReadOfOverdueHold(expiryMessages, Duration.ofMillis(300));
   }
 
   @Test
@@ -143,9 +138,6 @@ class ReaderWithoutTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-fast-reader-holds-valid-reads.md",
-      withExceptions = AssertionError.class)
   void returnsValidHoldAfterReadingsResumeIfClockIsAhead() {
     checkReadOfValidHold(/* wallClockError= */ Duration.ofMinutes(10));
   }
@@ -161,13 +153,12 @@ class ReaderWithoutTimeScenarioTest {
             TransactionOptions.DEFAULT,
             Map.of(),
             writes -> writes.put(VALID_HOLD, new byte[1], Duration.ofMinutes(5))));
-    MessageRule clockRequests = holdClockRequests(READER_ID_PATTERN);
+    MessageRule expiryMessages = ExpiryFaults.holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofMillis(1150));
 
-    // A reader refuses a read of one key, and holds only those of several.
     var read = client.runReadOnly(view -> view.getAll(List.of(VALID_HOLD, Key.of("seat", "1"))));
     cluster.runFor(Duration.ofMillis(100));
-    clockRequests.dropMessages();
+    expiryMessages.dropMessages();
     cluster.runFor(Duration.ofMillis(700));
 
     assertThat(read).isCompletedWithValueMatching(result -> result.value().getFirst().isPresent());
@@ -177,7 +168,7 @@ class ReaderWithoutTimeScenarioTest {
     return interruptNodes(READER_ID_PATTERN, fault, wallClockError);
   }
 
-  /** Interrupts the nodes until a hold is overdue. Returns the rule that withholds their time. */
+  /** Interrupts the nodes until a hold is overdue. Returns the rule that withholds the ticks. */
   private MessageRule interruptNodes(
       String idPattern, Consumer<SimulatedProcess> fault, Duration wallClockError) {
     cluster.waitForResult(
@@ -185,37 +176,28 @@ class ReaderWithoutTimeScenarioTest {
             TransactionOptions.DEFAULT,
             Map.of(),
             writes -> writes.put(OVERDUE_HOLD, new byte[1], Duration.ofSeconds(1))));
-    MessageRule clockRequests = holdClockRequests(idPattern);
+    MessageRule expiryMessages = ExpiryFaults.holdTicksAndPurges(cluster);
     cluster.runFor(Duration.ofMillis(150));
-    var hosts = nodeIds.stream().map(cluster.getNetwork()::getHost).toList();
+    var hosts =
+        cluster.getNetwork().getHostIds().stream()
+            .filter(id -> id.matches(idPattern))
+            .map(cluster.getNetwork()::getHost)
+            .toList();
     hosts.forEach(host -> fault.accept(requireNonNull(host.findProcess())));
     cluster.runFor(INTERRUPTION);
     for (Host host : hosts) {
       host.setWallClockError(wallClockError);
       requireNonNull(host.findProcess()).resume();
     }
-    return clockRequests;
+    return expiryMessages;
   }
 
-  /** The read starts {@code clockDelay} before the readers can get the time again. */
-  private void checkReadOfOverdueHold(MessageRule clockRequests, Duration clockDelay) {
+  /** The read starts {@code tickDelay} before log time can advance again. */
+  private void checkReadOfOverdueHold(MessageRule expiryMessages, Duration tickDelay) {
     var read = client.runReadOnly(view -> view.get(OVERDUE_HOLD));
-    cluster.runFor(clockDelay);
-    clockRequests.dropMessages();
+    cluster.runFor(tickDelay);
+    expiryMessages.dropMessages();
 
     assertThat(cluster.waitForResult(read).value()).isEmpty();
-  }
-
-  private MessageRule holdClockRequests(String idPattern) {
-    return cluster
-        .getNetwork()
-        .holdMessages(sent -> {
-          boolean isHeld =
-              sent.message() instanceof ClockRequest && sent.senderId().matches(idPattern);
-          if (isHeld) {
-            nodeIds.add(sent.senderId());
-          }
-          return isHeld;
-        });
   }
 }

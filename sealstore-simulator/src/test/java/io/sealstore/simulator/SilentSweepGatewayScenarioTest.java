@@ -14,9 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The first seven of nine gateways are paused, so the readers' deletes get no reply there. */
+/** The first seven of nine gateways are paused, so the readers' purges would get no reply there. */
 class SilentSweepGatewayScenarioTest {
   @AutoClose
   private final SimulatedCluster cluster =
@@ -30,7 +29,6 @@ class SilentSweepGatewayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "expiry-waits-for-silent-gateways", withExceptions = AssertionError.class)
   void deletesHoldBeforeItIsOverdue() {
     assertThat(countDeletesAfterExpiry(Duration.ofSeconds(1))).isOne();
   }

@@ -8,7 +8,7 @@ import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ReaderMessage.PurgeRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -32,8 +32,8 @@ class SplitRangeExpiryScenarioTest {
           1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
 
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
-  private final MessageRule firstDeletes = holdDeletes(FIRST_HOLD);
-  private final MessageRule lastDeletes = holdDeletes(LAST_HOLD);
+  private final MessageRule firstPurges = holdPurges(FIRST_HOLD);
+  private final MessageRule lastPurges = holdPurges(LAST_HOLD);
 
   @Test
   void waitsForOverdueHoldBehindAnother() {
@@ -41,22 +41,19 @@ class SplitRangeExpiryScenarioTest {
 
     CompletableFuture<?> purchase = startPurchase();
     cluster.runFor(Duration.ofMillis(400));
-    firstDeletes.releaseMessages();
+    firstPurges.releaseMessages();
     cluster.runFor(Duration.ofSeconds(1));
-    lastDeletes.releaseMessages();
+    lastPurges.releaseMessages();
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(purchase).isCompleted();
   }
 
-  private MessageRule holdDeletes(Key key) {
+  private MessageRule holdPurges(Key key) {
     return cluster
         .getNetwork()
-        .holdMessages(sent ->
-            sent.senderId().startsWith("reader")
-                && sent.message() instanceof CommitRequest commit
-                && commit.transaction().mutations().stream()
-                    .anyMatch(mutation -> mutation.key().equals(key)));
+        .holdMessages(
+            sent -> sent.message() instanceof PurgeRequest purge && purge.keys().contains(key));
   }
 
   private void commitOverdueHolds() {

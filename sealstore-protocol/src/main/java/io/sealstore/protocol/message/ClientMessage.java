@@ -274,8 +274,6 @@ public sealed interface ClientMessage extends Message {
    * @param shardCount that of the scan's first reply, or 0 in its first request. It need not be
    *     that of the readers, which can change during the scan.
    * @param resumeToken empty at the start, and then that of the shard's previous reply
-   * @param laterTables in the first request, the other tables that the scan reads at its snapshot
-   * @param ageMillis how long ago the client sent the first copy of this request
    */
   @WireId(12)
   record TableScanRequest(
@@ -285,9 +283,7 @@ public sealed interface ClientMessage extends Message {
       String table,
       int shard,
       int shardCount,
-      byte[] resumeToken,
-      List<String> laterTables,
-      @Varint long ageMillis)
+      byte[] resumeToken)
       implements ClientMessage {
     public TableScanRequest {
       Limits.checkLimit("shardCount", shardCount, BucketRange.BUCKET_COUNT);
@@ -339,7 +335,9 @@ public sealed interface ClientMessage extends Message {
    * Holds every selected write through {@code position}, in log order, and may be empty. The log
    * reaches at least {@code latestPosition}.
    *
-   * @param commitTimesMillis for each distinct position in {@code rows}, its log time or 0
+   * @param commitTimesMillis for each distinct position in {@code rows}, its commit time or 0
+   * @param logTimeMillis the log time at {@code position}, or 0 if the page ends before the
+   *     snapshot of the reader
    */
   @WireId(15)
   record ChangeReply(
@@ -347,7 +345,8 @@ public sealed interface ClientMessage extends Message {
       long position,
       long latestPosition,
       List<ChangeRow> rows,
-      long[] commitTimesMillis)
+      long[] commitTimesMillis,
+      long logTimeMillis)
       implements ClientMessage {}
 
   /**
@@ -360,6 +359,7 @@ public sealed interface ClientMessage extends Message {
       long requestId,
       String readerId,
       long snapshot,
+      long logTimeMillis,
       long firstOffset,
       long firstClusterOffset,
       VerdictRange range)

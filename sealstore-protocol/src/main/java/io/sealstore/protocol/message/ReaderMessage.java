@@ -9,26 +9,22 @@ import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.StateDigests;
-import io.sealstore.protocol.transaction.TableExpiry;
 import java.util.List;
 
 /**
  * Between a gateway and a reader. The gateway has run any read barrier, so no selector is {@code
  * FRESH}. The reader answers a request with the {@link ClientMessage} reply or refusal, and shares
- * its time equally among the client connections, which {@code sessionId} distinguishes. {@code
- * passedMillis} is a time that the gateway knows to have passed, or 0, because a reader that was
- * suspended does not know which records are overdue (rule 13). Wire ids 21 to 26 and 40 to 69.
+ * its time equally among the client connections, which {@code sessionId} distinguishes. Wire ids 21
+ * to 26 and 40 to 69.
  */
 public sealed interface ReaderMessage extends Message {
   /** Reads keys of the reader's shard. */
   @WireId(40)
-  record ShardRead(long sessionId, long passedMillis, ReadRequest request)
-      implements ReaderMessage {}
+  record ShardRead(long sessionId, ReadRequest request) implements ReaderMessage {}
 
   /** Scans a partition of the reader's shard. */
   @WireId(41)
-  record ShardScan(long sessionId, long passedMillis, ScanRequest request)
-      implements ReaderMessage {}
+  record ShardScan(long sessionId, ScanRequest request) implements ReaderMessage {}
 
   /** Validates reads of any shard once the reader has applied {@code barrierSnapshot}. */
   @WireId(42)
@@ -44,9 +40,9 @@ public sealed interface ReaderMessage extends Message {
 
   /**
    * The reader holds {@code buckets} and has applied the log through {@code snapshot}. While {@code
-   * isMemoryFull}, gateways refuse new puts into those buckets. {@code earliestExpiries} covers all
-   * of its live records with an expiry time that it can delete. {@code hasSuspendedOverdueChecks}
-   * says that it may have returned overdue records within the last second, because of full disks.
+   * isMemoryFull}, gateways refuse new puts into those buckets. {@code logTimeMillis} is that of
+   * the snapshot. Gateways advance log time once {@code dueMillis} has passed. No present record
+   * expires before then, and while a purge is outstanding it is at most the log time (rule 13).
    */
   @WireId(44)
   record ReaderProgress(
@@ -54,8 +50,8 @@ public sealed interface ReaderMessage extends Message {
       boolean isServing,
       boolean isMemoryFull,
       BucketRange buckets,
-      List<TableExpiry> earliestExpiries,
-      boolean hasSuspendedOverdueChecks)
+      long logTimeMillis,
+      long dueMillis)
       implements ReaderMessage {}
 
   /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */
@@ -84,24 +80,16 @@ public sealed interface ReaderMessage extends Message {
 
   /**
    * Checks, once the reader has applied {@code targetSnapshot}, that no record of {@code buckets}
-   * among the reads has changed since their snapshot. The answer is a {@code ValidateReply}. With
-   * {@code refusesOverdue}, unchanged reads are refused as unavailable if one is of an overdue
-   * record.
+   * among the reads has changed since their snapshot. The answer is a {@code ValidateReply}.
    */
   @WireId(51)
   record ShardRefresh(
-      long sessionId,
-      long passedMillis,
-      BucketRange buckets,
-      long targetSnapshot,
-      boolean refusesOverdue,
-      ValidateRequest request)
+      long sessionId, BucketRange buckets, long targetSnapshot, ValidateRequest request)
       implements ReaderMessage {}
 
   /** Compares conditions on keys and ranges of the reader's shard. */
   @WireId(57)
-  record ShardCompare(long sessionId, long passedMillis, CompareQuery request)
-      implements ReaderMessage {}
+  record ShardCompare(long sessionId, CompareQuery request) implements ReaderMessage {}
 
   /**
    * From a reader to a gateway: logs a purge of {@code keys}, whose records have expired at {@code
@@ -109,18 +97,6 @@ public sealed interface ReaderMessage extends Message {
    */
   @WireId(49)
   record PurgeRequest(long requestId, long snapshot, List<Key> keys) implements ReaderMessage {}
-
-  /** From a gateway or a reader to any node. The reply repeats both fields. */
-  @WireId(21)
-  record ClockRequest(long incarnation, long sendNanos) implements ReaderMessage {}
-
-  /**
-   * The wall clock of the node when it received {@code request}, and a lower bound of how long it
-   * had run, which no clock jump advances.
-   */
-  @WireId(22)
-  record ClockReply(ClockRequest request, String nodeId, long wallClockMillis, long runTimeMillis)
-      implements ReaderMessage {}
 
   /** From a gateway to the sequencer. */
   @WireId(60)

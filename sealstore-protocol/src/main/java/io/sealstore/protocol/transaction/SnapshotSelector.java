@@ -64,12 +64,4 @@ public record SnapshotSelector(
         passedMillis,
         reservationId);
   }
-
-  public long callAgeMillis() {
-    return 0;
-  }
-
-  public long reservedSnapshotAgeMillis() {
-    return 0;
-  }
 }

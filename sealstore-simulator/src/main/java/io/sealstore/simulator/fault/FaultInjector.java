@@ -1,6 +1,5 @@
 package io.sealstore.simulator.fault;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.Role;
@@ -10,7 +9,6 @@ import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.LayoutMessage;
 import io.sealstore.protocol.message.LogMessage;
 import io.sealstore.protocol.message.Message;
-import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -18,7 +16,6 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.Transmission;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -68,6 +65,9 @@ public final class FaultInjector {
   /** Long enough for the other side of a partition to commit in a new epoch. */
   private static final long FAILOVER_MILLIS = 1000;
 
+  /** The share of runs in which some clocks are wrong for as long as the faults last. */
+  private static final double LASTING_CLOCK_ERROR_RATE = 0.2;
+
   private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
   private final SimulatedCluster cluster;
@@ -75,6 +75,7 @@ public final class FaultInjector {
   private final NetworkFaults networkFaults;
   private final BarrierFaults barrierFaults;
   private final DiskFaults diskFaults;
+  private final ClockFaults clockFaults;
   private final List<FaultKind> kinds = new ArrayList<>();
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private final long meanGapNanos;
@@ -82,15 +83,13 @@ public final class FaultInjector {
   private final double triggerRate;
   private boolean isRunning = true;
 
-  private @Nullable Host wrongClockHost;
-  private long wrongClockEndNanos;
-
   private FaultInjector(SimulatedCluster cluster, boolean exceedsTolerance) {
     this.cluster = cluster;
     this.simulation = cluster.getSimulation();
     this.networkFaults = new NetworkFaults(simulation, cluster.getNetwork());
     this.barrierFaults = new BarrierFaults(cluster, networkFaults);
     this.diskFaults = new DiskFaults(cluster, exceedsTolerance);
+    this.clockFaults = new ClockFaults(cluster);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(80, 700));
     this.maxDurationMillis = simulation.drawElement(List.of(200, 800, 2500));
     this.triggerRate = simulation.drawElement(List.of(0.0, 0.02, 0.05, 0.15));
@@ -110,6 +109,10 @@ public final class FaultInjector {
   public static FaultInjector startFaults(SimulatedCluster cluster, boolean exceedsTolerance) {
     var injector = new FaultInjector(cluster, exceedsTolerance);
     injector.pendingRepairs.add(injector.networkFaults.startMessageFaults());
+    if (cluster.getSimulation().drawBoolean(LASTING_CLOCK_ERROR_RATE)) {
+      cluster.getSimulation().countPath("fault_lasting_clock_error", 1);
+      injector.pendingRepairs.add(injector.clockFaults.jumpClocks());
+    }
     cluster.getNetwork().observeSends(injector::triggerFault);
     injector.scheduleFault();
     injector.takeBackups();
@@ -227,7 +230,8 @@ public final class FaultInjector {
               process ->
                   process.advanceClock(
                       MILLISECONDS.toNanos(simulation.drawLogUniform(10, 100_000))));
-      case WALL_CLOCK_JUMP -> startWallClockError(host);
+      case WALL_CLOCK_JUMP -> clockFaults.jumpClocks();
+      case WALL_CLOCK_SUSPENSION -> clockFaults.suspendHosts();
       case CONNECTION_RESET -> applyToProcess(host, SimulatedProcess::resetConnections);
       case ISOLATION -> networkFaults.isolateHost(host.getId());
       case SPLIT -> networkFaults.splitNetwork();
@@ -240,23 +244,6 @@ public final class FaultInjector {
       case HELD_MESSAGES -> networkFaults.holdMessages(host.getId());
       default -> throw new IllegalArgumentException("kind=" + kind + " needs a node");
     };
-  }
-
-  /** Only one host is wrong within the duration of a round of clock readings. */
-  private Runnable startWallClockError(Host candidate) {
-    Host host =
-        simulation.getNanoTime() < wrongClockEndNanos
-            ? requireNonNullElse(wrongClockHost, candidate)
-            : candidate;
-    wrongClockHost = host;
-    wrongClockEndNanos =
-        simulation.getNanoTime()
-            + MILLISECONDS.toNanos(maxDurationMillis)
-            + 2 * Timing.LOSS_TIMEOUT_NANOS;
-    long errorHours = simulation.drawLogUniform(2, 100);
-    host.setWallClockError(
-        Duration.ofHours(simulation.drawBoolean(0.7) ? errorHours : -errorHours));
-    return () -> host.setWallClockError(Duration.ZERO);
   }
 
   private @Nullable Runnable startNodeFault(FaultKind kind, SimulatedNode node) {

@@ -9,8 +9,10 @@ public enum FaultKind {
   /** A pause during which the monotonic clock stops. */
   SUSPENSION,
   CLOCK_JUMP,
-  /** Sets the wall clock of one host at a time hours or days forward or back. */
+  /** Moves the wall clocks of up to f storage nodes and of other hosts by 10 ms to 100 hours. */
   WALL_CLOCK_JUMP,
+  /** Suspends such hosts together, after which their wall clocks are behind. */
+  WALL_CLOCK_SUSPENSION,
   ISOLATION,
   SPLIT,
   /**

@@ -1,121 +1,190 @@
 package io.sealstore.simulator.oracle;
 
 import static io.sealstore.simulator.runtime.Property.EXPIRY;
-import static java.util.Objects.requireNonNull;
+import static io.sealstore.simulator.runtime.Property.JUSTIFIED_VERDICT;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.log.client.BarrierTime;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Validity;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.simulator.oracle.StateModel.ExpiringRecord;
 import io.sealstore.simulator.runtime.Simulation;
-import io.sealstore.transaction.format.MutationSink;
-import java.nio.ByteBuffer;
-import java.time.Duration;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.format.RecordView;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Checks the log times, expiry times and expiries in the log against the true time (rule 13). */
+/** Advances the time of the {@link StateModel}, and checks whatever depends on it (rule 13). */
 public final class ExpiryOracle {
-  /** Exceeds what clock drift adds up to in a run, and is far below the error of a wrong clock. */
-  private static final long MAX_DRIFT_MILLIS = 60_000;
-
-  private record Write(long position, Key key) {}
-
   private final Simulation simulation;
-  private final Map<Key, Long> expiryTimes = new HashMap<>();
-  private final Map<Write, Long> expiryTimesByWrite = new HashMap<>();
-  private final Map<Write, Long> replacedExpiryTimes = new HashMap<>();
-  private final Set<TransactionId> sweepIds = new HashSet<>();
+  private final ClockOracle clocks;
+  private final StateModel model;
+  private final TimeModel time;
+  private final LoggedWrites writes;
   private final Map<TransactionId, Long> sendTimes = new HashMap<>();
 
-  ExpiryOracle(Simulation simulation) {
+  /** Whether the round that stamped the current entry preceded a reset. */
+  private boolean isStampObsolete;
+
+  ExpiryOracle(Simulation simulation, ClockOracle clocks, StateModel model, LoggedWrites writes) {
     this.simulation = simulation;
+    this.clocks = clocks;
+    this.model = model;
+    this.time = model.getTime();
+    this.writes = writes;
   }
 
-  /** Returns whether a live record expires at or before {@code timeMillis}. */
+  /** Returns whether a record that is not purged yet expires at or before {@code timeMillis}. */
   public boolean hasRecordExpiringBy(long timeMillis) {
-    return expiryTimes.values().stream().anyMatch(expiryMillis -> expiryMillis <= timeMillis);
+    return model.selectRecordsExpiringBy(timeMillis).findAny().isPresent()
+        || model.hasUnpurgedRecordExpiredBy(timeMillis);
   }
 
   /** Returns the expiry time that the commit at {@code position} gave {@code key}, or 0. */
   public long getExpiryMillis(long position, Key key) {
-    return expiryTimesByWrite.getOrDefault(new Write(position, key), Mutation.NO_EXPIRY);
+    return writes.getExpiryMillis(position, key);
   }
 
   void observeTransaction(TransactionId id) {
     sendTimes.putIfAbsent(id, simulation.getWallClockMillis());
   }
 
-  /** Marks a transaction as that of a reader. A client may delete any record at any time. */
-  public void observeSweep(TransactionId id) {
-    sweepIds.add(id);
+  /** Must precede the records of {@code batch}, the first of which is at {@code position}. */
+  void applyEntry(BatchEntry batch, long position) {
+    clocks.checkCommitTime(batch.getTimeMillis());
+    BarrierTime stamp = batch.getBarrierTime();
+    isStampObsolete = stamp.offset() < Position.getOffset(time.getResetPosition());
+    if (isStampObsolete) {
+      return;
+    }
+    if (stamp.passedMillis() > time.getMillis()) {
+      clocks.checkLogTime(stamp.passedMillis());
+      time.applyStamp(stamp.passedMillis(), position);
+      expireRecords(position);
+    } else if (batch.getKind() == EntryKind.TIME_RESET && stamp.passedMillis() < time.getMillis()) {
+      time.beginReset(batch.getExpireWithinMillis(), position);
+      expireRecords(position);
+      time.finishReset(stamp.passedMillis(), position);
+      clocks.observeReset();
+      simulation.countPath("oracle_time_resets", 1);
+    }
   }
 
-  void checkLogTime(long timeMillis) {
+  /** Checks an abort by time, and that a commit has no cause for one. */
+  void checkValidity(RecordView record, Outcome outcome) {
+    Validity validity = record.getValidity();
+    boolean hasExpired = validity.validUntilMillis() <= time.getHighestMillis(record.getSnapshot());
+    boolean lacksPin =
+        validity.pinId() != Validity.NO_PIN
+            && !time.hasPinSince(validity.pinId(), record.getSnapshot());
+    boolean mayBePastDeadline =
+        validity.deadlineMillis() <= time.getHighestMillis(validity.firstCallPosition());
+    JUSTIFIED_VERDICT.check(
+        (!outcome.isExpired()
+                || hasExpired
+                || lacksPin
+                || (isStampObsolete && validity.isLimited()))
+            && (!outcome.isPastDeadline() || mayBePastDeadline),
+        "%s has %s at logTimeMillis=%s",
+        validity,
+        outcome,
+        time.getMillis());
     EXPIRY.check(
-        timeMillis <= simulation.getWallClockMillis() + MAX_DRIFT_MILLIS,
-        "timeMillis=%s of a batch has not passed",
-        timeMillis);
+        outcome.verdict() != Verdict.COMMITTED
+            || !(hasExpired || validity.deadlineMillis() <= time.getMillis()),
+        "%s has %s at logTimeMillis=%s",
+        validity,
+        outcome,
+        time.getMillis());
+    simulation.countPath("oracle_expired_read_aborts", outcome.isExpired() ? 1 : 0);
+    simulation.countPath("oracle_past_deadline_aborts", outcome.isPastDeadline() ? 1 : 0);
   }
 
-  /** A {@link MutationSink} for the committed writes of the log. */
-  void applyMutation(
-      long position,
-      byte[] bytes,
-      int prefixOffset,
-      int sortKeyOffset,
-      int sortKeySize,
-      int valueOffset,
-      int valueSize,
-      long expiryMillis) {
-    Key key = MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
-    Long previous = expiryTimes.remove(key);
-    if (valueSize == 1 + Long.BYTES
-        && Key.isInSystemTable(bytes, prefixOffset)
-        && bytes[valueOffset] == 1) {
-      // An idempotency record of version 1.
-      expiryTimes.put(
-          key, ByteBuffer.wrap(bytes).getLong(valueOffset + 1) + Duration.ofDays(1).toMillis());
-    }
-    if (expiryMillis != Mutation.NO_EXPIRY) {
-      expiryTimes.put(key, expiryMillis);
-      expiryTimesByWrite.put(new Write(position, key), expiryMillis);
-    } else if (previous != null) {
-      expiryTimesByWrite.remove(new Write(position, key));
-      replacedExpiryTimes.put(new Write(position, key), previous);
-    }
-  }
-
-  /** Compares the expiry times in the log with what the client asked for. */
-  void checkCommit(TransactionRecord transaction, long position) {
-    long sendMillis = requireNonNull(sendTimes.get(transaction.id()));
-    // No client library writes a key twice in one record, but the last mutation would count.
-    Map<Key, Mutation> lastMutations = new LinkedHashMap<>();
-    transaction.mutations().forEach(mutation -> lastMutations.put(mutation.key(), mutation));
-    for (Mutation mutation : lastMutations.values()) {
-      if (sweepIds.contains(transaction.id())) {
-        simulation.countPath("oracle_expiries", 1);
-        Long replaced = replacedExpiryTimes.get(new Write(position, mutation.key()));
-        EXPIRY.check(
-            replaced != null && replaced <= simulation.getWallClockMillis(),
-            "key=%s with expiryMillis=%s expires at position=%s",
-            mutation.key(),
-            String.valueOf(replaced),
-            new Position(position));
-      }
-      Long actual = expiryTimesByWrite.get(new Write(position, mutation.key()));
+  /** Uses what the client has read and asked for, and none of the times that the record claims. */
+  void checkCommit(CommitRequest request, long pinId, long position) {
+    TransactionRecord sent = request.transaction();
+    EXPIRY.check(
+        !model.isExpiredAfter(sent.reads(), sent.snapshot()),
+        "%s commits at position=%s although a record that it read has expired",
+        request,
+        new Position(position));
+    long sendMillis = sendTimes.getOrDefault(sent.id(), 0L);
+    if (clocks.hasOnlyRightReadingsSince(sendMillis)) {
+      List<ExpiringRecord> overdueReads =
+          model
+              .selectRecordsExpiringBy(sendMillis)
+              .filter(record -> isRead(request, record.key()))
+              .filter(record -> !time.isPinnedBy(pinId, record.key(), record.expiryMillis()))
+              .toList();
       EXPIRY.check(
-          mutation.hasExpiry()
-              ? actual != null && actual >= mutation.computeExpiryMillis(sendMillis)
-              : actual == null,
-          "%s, sent at timeMillis=%s, got expiryMillis=%s",
+          overdueReads.isEmpty(),
+          "%s commits on %s, although it was first sent at timeMillis=%s",
+          request,
+          overdueReads,
+          sendMillis);
+    }
+    // No client library writes a key twice in one record, but the last mutation would count.
+    Map<Key, Mutation> lastMutations = new HashMap<>();
+    sent.mutations().forEach(mutation -> lastMutations.put(mutation.key(), mutation));
+    for (Mutation mutation : lastMutations.values()) {
+      long actual = writes.getExpiryMillis(position, mutation.key());
+      EXPIRY.check(
+          switch (mutation.kind()) {
+            case PUT_WITH_TIME_TO_LIVE ->
+                actual >= sendMillis - clocks.getMaxLagMillis() + mutation.millis();
+            case PUT_WITH_EXPIRY_TIME -> actual == mutation.millis();
+            case PUT, DELETE -> actual == Mutation.NO_EXPIRY;
+            case EXPIRE -> false; // Only a gateway may purge.
+          },
+          "%s, sent at timeMillis=%s, is committed with expiryMillis=%s",
           mutation,
           sendMillis,
-          String.valueOf(actual));
+          actual);
     }
+  }
+
+  private static boolean isRead(CommitRequest request, Key key) {
+    return StateModel.containsKey(request.transaction().reads(), key)
+        || request.conditions().stream()
+            .anyMatch(condition -> StateModel.containsKey(condition, key));
+  }
+
+  void applyMutation(Mutation mutation, long position) {
+    Key key = mutation.key();
+    if (mutation.kind() == Mutation.Kind.EXPIRE) {
+      simulation.countPath("oracle_purges", 1);
+      EXPIRY.check(
+          model.purgeRecord(key, position),
+          "key=%s is purged at position=%s, but has no expired record that is not purged yet",
+          key,
+          new Position(position));
+    } else {
+      byte[] value = mutation.isDelete() ? null : mutation.value();
+      model.writeValue(key, value, writes.getExpiryMillis(position, key), position);
+    }
+  }
+
+  /** Must follow the first verdict of each record, and its writes. */
+  void finishRecord(RecordView record, Outcome outcome, long position) {
+    long pinId = record.getValidity().pinId();
+    if (!record.isPin()) {
+      time.endPin(pinId);
+    } else if (outcome.verdict() == Verdict.COMMITTED) {
+      simulation.countPath("oracle_pins", 1);
+      time.startPin(pinId, record.copyReads(), position);
+    }
+    expireRecords(position);
+  }
+
+  private void expireRecords(long position) {
+    simulation.countPath("oracle_expiries", model.expireRecords(position));
   }
 }

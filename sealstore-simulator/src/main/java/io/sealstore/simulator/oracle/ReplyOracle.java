@@ -134,7 +134,8 @@ public final class ReplyOracle {
     }
     VersionedValue expected = model.getValue(condition.key(), snapshot);
     if (actual.isOmitted()) {
-      return condition.kind() == Condition.Kind.ABSENT_SINCE
+      return (condition.kind() == Condition.Kind.ABSENT_SINCE
+              || condition.kind() == Condition.Kind.UNCHANGED_KEY)
           && condition.version() < snapshot
           && !expected.isPresent();
     }
@@ -151,6 +152,7 @@ public final class ReplyOracle {
       SAME_PREFIX.check(
           actual.isOmitted()
               || (actual.version() == expected.version()
+                  && (!actual.isPresent() || actual.expiryMillis() == expected.expiryMillis())
                   && Arrays.equals(actual.value(), expected.value())),
           "keys=%s got %s, but the log has %s",
           keys,

@@ -4,6 +4,7 @@ import static io.sealstore.simulator.runtime.Property.EXACTLY_ONCE;
 import static io.sealstore.simulator.runtime.Property.JUSTIFIED_VERDICT;
 import static io.sealstore.simulator.runtime.Property.SERIALIZABILITY;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
@@ -21,7 +22,6 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchOrigin;
-import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.replay.ReplayFormat;
@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Checks the verdict of every record in the log against a {@link StateModel}. Eviction lets replay
  * abort more than necessary, so a {@link Replayer} proposes each verdict. It is not trusted: the
  * model must justify the verdict, and gets its writes from the client's request, not from the log.
+ * Only purges and the records of idempotency keys come from the log, because gateways create them.
  */
 public final class VerdictOracle {
   private record AppliedBatch(long offset, List<Outcome> outcomes) {}
@@ -50,7 +51,9 @@ public final class VerdictOracle {
   private final StateModel model = new StateModel();
   private final ReplayFormat format;
   private final Replayer proposer;
+  private final ClockOracle clocks;
   private final ExpiryOracle expiries;
+  private final LoggedWrites loggedWrites = new LoggedWrites();
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
   private final Map<TransactionId, CommitRequest> requests = new HashMap<>();
   private final Map<TransactionId, CloseKeyRequest> closures = new HashMap<>();
@@ -68,15 +71,19 @@ public final class VerdictOracle {
   private long restoreBasePosition;
   private long lastCommitPosition;
 
-  public VerdictOracle(Simulation simulation, ReplayFormat format) {
-    this.expiries = new ExpiryOracle(simulation);
-    commitListeners.add(expiries::checkCommit);
+  public VerdictOracle(Simulation simulation, ReplayFormat format, int tolerance) {
+    this.clocks = new ClockOracle(simulation, tolerance);
+    this.expiries = new ExpiryOracle(simulation, clocks, model, loggedWrites);
     this.retention = new RetentionOracle(format);
     commitListeners.add(retention::applyCommit);
     this.format = format;
     this.parts = new PartOracle(format);
     this.proposer = new Replayer(format, BucketRange.ALL, new Metrics());
     digestsByOffset.put(0L, proposer.getDigest());
+  }
+
+  public ClockOracle getClockOracle() {
+    return clocks;
   }
 
   public ExpiryOracle getExpiryOracle() {
@@ -149,10 +156,10 @@ public final class VerdictOracle {
     byte[] entry = decision.entry();
     long offset = decision.offset();
     if (entry != null && EntryKind.of(entry).isBatch()) {
-      proposer.applyBatch(offset, entry, expiries::applyMutation);
+      proposer.applyBatch(offset, entry, loggedWrites);
       List<Outcome> outcomes = proposer.collectOutcomes();
       batch.decodeEntry(entry);
-      expiries.checkLogTime(batch.getTimeMillis());
+      expiries.applyEntry(batch, Position.pack(offset, 0));
       for (BatchOrigin origin : batch.getOrigins()) {
         var applied = new AppliedBatch(offset, origin.selectRange(outcomes));
         EXACTLY_ONCE.check(
@@ -204,7 +211,11 @@ public final class VerdictOracle {
       if (id.isSingleUse()) {
         singleUseOutcomes.put(id.withoutFingerprint(), outcome);
       }
-      checkFirstVerdict(record, position, outcome);
+      expiries.checkValidity(record, outcome);
+      if (!outcome.isExpired() && !outcome.isPastDeadline()) {
+        checkFirstVerdict(record, position, outcome);
+      }
+      expiries.finishRecord(record, outcome, position);
     }
     recordPositions.add(position);
   }
@@ -219,25 +230,9 @@ public final class VerdictOracle {
 
   private void checkFirstVerdict(RecordView record, long position, Outcome outcome) {
     CommitRequest request = findRequest(record);
-    Verdict expected;
-    if (record.isCancellation()) {
-      expected = Verdict.CANCELLED;
-    } else if (request == null) {
-      throw SERIALIZABILITY.createViolation("no client has sent " + record.getId());
-    } else if (model.getCounter(RestoreFence.COUNTER_KEY, position) != 0
-        && findFenceDelta(request).isEmpty()) {
-      expected = Verdict.RESTORING;
-    } else if (hasConflict(record)
-        || (findFenceDelta(request).orElse(0) < 0 && lastCommitPosition > record.getSnapshot())) {
-      expected = Verdict.CONFLICT;
-    } else if (!isInBounds(request, position)) {
-      expected = Verdict.OUT_OF_BOUNDS;
-    } else {
-      expected =
-          record.isMemoryFull() && createsCounter(request, position)
-              ? Verdict.MEMORY_FULL
-              : Verdict.COMMITTED;
-    }
+    List<CounterUpdate> updates =
+        request == null ? List.of() : request.transaction().counterUpdates();
+    Verdict expected = computeVerdict(record, updates, position);
     (outcome.verdict() == Verdict.COMMITTED ? SERIALIZABILITY : JUSTIFIED_VERDICT)
         .check(
             outcome.verdict() == expected
@@ -250,39 +245,57 @@ public final class VerdictOracle {
             outcome,
             expected,
             request == null ? record.getId() : request);
-    if (request != null && outcome.verdict() == Verdict.COMMITTED) {
-      EXACTLY_ONCE.check(outcome.position() == position, "%s is not at %s", outcome, position);
-      TransactionRecord sent = request.transaction();
+    if (outcome.verdict() != Verdict.COMMITTED) {
+      return;
+    }
+    EXACTLY_ONCE.check(outcome.position() == position, "%s is not at %s", outcome, position);
+    if (request != null) {
+      checkReads(request, record, position);
+      applyCommit(addInternalWrites(request.transaction(), position), position);
+    } else if (!record.isPin()) {
       SERIALIZABILITY.check(
-          sent.snapshot() == record.getSnapshot()
-              || model.hasSameVersions(sent.reads(), sent.snapshot(), record.getSnapshot()),
-          "the reads of %s changed before its refreshed snapshot=%s",
-          request,
-          new Position(record.getSnapshot()));
-      applyCommit(request, position);
+          loggedWrites.hasOnlyInternalWrites(position) && !record.hasCounterUpdates(),
+          "no client has sent %s",
+          record.getId());
+      var empty = TransactionRecord.ofCancellation(record.getId(), record.getSnapshot());
+      applyCommit(addInternalWrites(empty, position), position);
     }
   }
 
-  private static OptionalLong findFenceDelta(CommitRequest request) {
-    return request.transaction().counterUpdates().stream()
+  private Verdict computeVerdict(RecordView record, List<CounterUpdate> updates, long position) {
+    OptionalLong fenceDelta = findFenceDelta(updates);
+    long snapshot = record.getSnapshot();
+    if (record.isCancellation()) {
+      return Verdict.CANCELLED;
+    }
+    if (model.getCounter(RestoreFence.COUNTER_KEY, position) != 0 && fenceDelta.isEmpty()) {
+      return Verdict.RESTORING;
+    }
+    if (record.isPin()) {
+      return Verdict.COMMITTED;
+    }
+    if (model.isWrittenAfter(record.copyReads(), snapshot)
+        || (record.isPurge() && model.isPurgedAfter(record.copyReads(), snapshot))
+        || (fenceDelta.orElse(0) < 0 && lastCommitPosition > snapshot)) {
+      return Verdict.CONFLICT;
+    }
+    if (!isInBounds(updates, position)) {
+      return Verdict.OUT_OF_BOUNDS;
+    }
+    return record.isMemoryFull() && createsCounter(updates, position)
+        ? Verdict.MEMORY_FULL
+        : Verdict.COMMITTED;
+  }
+
+  private static OptionalLong findFenceDelta(List<CounterUpdate> updates) {
+    return updates.stream()
         .filter(update -> update.key().equals(RestoreFence.COUNTER_KEY))
         .mapToLong(CounterUpdate::delta)
         .findFirst();
   }
 
-  private boolean hasConflict(RecordView record) {
-    ConflictSection section = batch.getSection();
-    long snapshot = record.getSnapshot();
-    for (int index = record.getReadStart(); index < record.getReadEnd(); index++) {
-      if (model.isWrittenAfter(section.getHashes()[index], snapshot)) {
-        return true;
-      }
-    }
-    return record.getRanges().stream().anyMatch(range -> model.isWrittenAfter(range, snapshot));
-  }
-
-  private boolean isInBounds(CommitRequest request, long position) {
-    for (CounterUpdate update : request.transaction().counterUpdates()) {
+  private boolean isInBounds(List<CounterUpdate> updates, long position) {
+    for (CounterUpdate update : updates) {
       long value = model.getCounter(update.key(), position);
       long sum = value + update.delta();
       if (sum < update.minimum()
@@ -294,12 +307,20 @@ public final class VerdictOracle {
     return true;
   }
 
-  private boolean createsCounter(CommitRequest request, long position) {
-    return request.transaction().counterUpdates().stream()
+  private boolean createsCounter(List<CounterUpdate> updates, long position) {
+    return updates.stream()
         .anyMatch(update -> update.delta() != 0 && model.getCounter(update.key(), position) == 0);
   }
 
-  private void applyCommit(CommitRequest request, long position) {
+  private void checkReads(CommitRequest request, RecordView record, long position) {
+    TransactionRecord sent = request.transaction();
+    expiries.checkCommit(request, record.getValidity().pinId(), position);
+    SERIALIZABILITY.check(
+        sent.snapshot() == record.getSnapshot()
+            || model.hasSameVersions(sent.reads(), sent.snapshot(), record.getSnapshot()),
+        "the reads of %s changed before its refreshed snapshot=%s",
+        request,
+        new Position(record.getSnapshot()));
     for (Condition condition : request.conditions()) {
       SERIALIZABILITY.check(
           model.isSatisfied(condition, position),
@@ -307,17 +328,31 @@ public final class VerdictOracle {
           condition,
           new Position(position));
     }
+  }
+
+  private TransactionRecord addInternalWrites(TransactionRecord sent, long position) {
+    Set<Key> sentKeys = new HashSet<>();
+    sent.mutations().forEach(mutation -> sentKeys.add(mutation.key()));
+    sent.counterUpdates().forEach(update -> sentKeys.add(update.key()));
+    List<Mutation> mutations = new ArrayList<>(sent.mutations());
+    loggedWrites.listInternalWrites(position).stream()
+        .filter(mutation -> !sentKeys.contains(mutation.key()))
+        .forEach(mutations::add);
+    return new TransactionRecord(
+        sent.id(),
+        sent.originPosition(),
+        sent.snapshot(),
+        sent.reads(),
+        mutations,
+        sent.counterUpdates());
+  }
+
+  private void applyCommit(TransactionRecord transaction, long position) {
     lastCommitPosition = position;
-    restoreBasePosition = Math.max(restoreBasePosition, -findFenceDelta(request).orElse(0));
-    TransactionRecord transaction = request.transaction();
+    restoreBasePosition =
+        Math.max(restoreBasePosition, -findFenceDelta(transaction.counterUpdates()).orElse(0));
     commitListeners.forEach(listener -> listener.accept(transaction, position));
-    for (Mutation mutation : transaction.mutations()) {
-      model.writeValue(
-          mutation.key(),
-          mutation.isDelete() ? null : mutation.value(),
-          expiries.getExpiryMillis(position, mutation.key()),
-          position);
-    }
+    transaction.mutations().forEach(mutation -> expiries.applyMutation(mutation, position));
     for (CounterUpdate update : transaction.counterUpdates()) {
       long value = model.getCounter(update.key(), position) + update.delta();
       model.writeCounter(update.key(), value, position);

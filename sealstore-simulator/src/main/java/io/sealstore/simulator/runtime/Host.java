@@ -40,6 +40,10 @@ public final class Host {
     clockRate = rate;
   }
 
+  public Duration getWallClockError() {
+    return Duration.ofMillis(wallClockErrorMillis);
+  }
+
   /** Sets by how much the wall clock of this host is ahead of the true time. */
   public void setWallClockError(Duration error) {
     wallClockErrorMillis = error.toMillis();

@@ -15,7 +15,7 @@ public enum Property {
   EXACTLY_ONCE("exactly once"),
   JUSTIFIED_VERDICT("every abort has a cause"),
   CHANGE_FEED("the change feed delivers every commit once and in order"),
-  EXPIRY("a record expires only after its time, whatever a single clock says"),
+  EXPIRY("a record expires for good, never early, and nothing commits on it afterwards"),
   DELETION("a deletion removes what it selects and nothing else, and reports it"),
   FOREIGN_DISK_REFUSAL("a node refuses a foreign disk"),
   NO_EXCEPTION("no unexpected exception"),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * input      = u8 version, conflict section, submission*
- * submission = u8 (needsLease << 3 | isLastAttempt << 2 | isRefreshed << 1 | isResubmission),
+ * submission = u8 (isLastAttempt << 2 | isRefreshed << 1 | isResubmission),
  *              u8 priority, i64 reservationId
  * output     = nothing if every record passed, otherwise Refusals
  * </pre>
@@ -24,7 +24,6 @@ public final class FilterFormat {
   private static final int IS_RESUBMISSION = 1;
   private static final int IS_REFRESHED = 2;
   private static final int IS_LAST_ATTEMPT = 4;
-  private static final int NEEDS_LEASE = 8;
   private static final int PRIORITY_OFFSET = 1;
   private static final int RESERVATION_ID_OFFSET = 2;
   private static final int SUBMISSION_BYTES = 10;
@@ -55,8 +54,7 @@ public final class FilterFormat {
               (byte)
                   ((submission.isResubmission() ? IS_RESUBMISSION : 0)
                       | (submission.isRefreshed() ? IS_REFRESHED : 0)
-                      | (submission.contention().isLastAttempt() ? IS_LAST_ATTEMPT : 0)
-                      | (submission.needsLease() ? NEEDS_LEASE : 0)))
+                      | (submission.contention().isLastAttempt() ? IS_LAST_ATTEMPT : 0)))
           .put((byte) submission.priority().ordinal())
           .putLong(submission.contention().reservationId());
     }
@@ -113,10 +111,6 @@ public final class FilterFormat {
 
   public boolean isLastAttempt(int recordIndex) {
     return (section.getBytes()[getSubmissionOffset(recordIndex)] & IS_LAST_ATTEMPT) != 0;
-  }
-
-  public boolean needsLease(int recordIndex) {
-    return (section.getBytes()[getSubmissionOffset(recordIndex)] & NEEDS_LEASE) != 0;
   }
 
   public long getReservationId(int recordIndex) {

@@ -159,7 +159,12 @@ final class ChangeFeedService {
           } else if (reply.range().isEmpty()) {
             onReply.accept(
                 new ChangeReply(
-                    0, request.afterPosition(), request.afterPosition(), List.of(), new long[0]));
+                    0,
+                    request.afterPosition(),
+                    request.afterPosition(),
+                    List.of(),
+                    new long[0],
+                    request.afterPosition() == reply.snapshot() ? reply.logTimeMillis() : 0));
           } else {
             enqueueRead(new ChangePageRead(request, reply, batch, onReply), onReply);
           }

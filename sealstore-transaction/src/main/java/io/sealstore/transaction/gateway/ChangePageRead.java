@@ -43,6 +43,7 @@ final class ChangePageRead {
   private final ChangeRequest request;
   private final VerdictRange range;
   private final long latestPosition;
+  private final long latestLogTimeMillis;
   private final ChangeCollector changes;
   private final Consumer<ClientMessage> onReply;
   private final List<EntryFetcher.Fetch> fetches = new ArrayList<>();
@@ -66,6 +67,7 @@ final class ChangePageRead {
     this.request = request;
     this.range = verdicts.range();
     this.latestPosition = verdicts.snapshot();
+    this.latestLogTimeMillis = verdicts.logTimeMillis();
     this.changes = new ChangeCollector(batch, request);
     this.nextOffset = range.fromOffset();
     this.onReply = onReply;
@@ -131,13 +133,15 @@ final class ChangePageRead {
         break;
       }
     }
+    long position = Position.getSnapshotAt(nextOffset - 1);
     finishRead(
         new ChangeReply(
             0,
-            Position.getSnapshotAt(nextOffset - 1),
+            position,
             latestPosition,
             changes.getRows(),
-            changes.getCommitTimesMillis()));
+            changes.getCommitTimesMillis(),
+            position == latestPosition ? latestLogTimeMillis : 0));
     return stepBytes;
   }
 

@@ -76,6 +76,20 @@ record ClientCall(
         replyHandler);
   }
 
+  ClientCall withDeadline(long newDeadlineNanos) {
+    return new ClientCall(
+        admission,
+        session,
+        kind,
+        requestId,
+        sizeBytes,
+        cohort,
+        measurement,
+        commitId,
+        newDeadlineNanos,
+        replyHandler);
+  }
+
   /** Returns a step of this request, whose reply does not end it. */
   ClientCall createStep(Consumer<ClientMessage> onReply) {
     return new ClientCall(
@@ -130,7 +144,8 @@ record ClientCall(
                   page.position(),
                   page.latestPosition(),
                   page.rows(),
-                  page.commitTimesMillis());
+                  page.commitTimesMillis(),
+                  page.logTimeMillis());
           case CommitReply conflict -> conflict;
           case ReserveReply decision -> decision;
           case CloseKeyReply decision -> decision;

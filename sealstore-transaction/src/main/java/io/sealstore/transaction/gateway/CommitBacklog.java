@@ -15,8 +15,8 @@ final class CommitBacklog {
   private final PayloadUploader uploader;
   private final int maxBatchBytes;
 
-  /** Twice the bytes of the sweeps that have skipped the queue, less those dequeued since. */
-  private long sweepExcessBytes;
+  /** Twice the bytes of the purges that have skipped the queue, less those dequeued since. */
+  private long purgeExcessBytes;
 
   CommitBacklog(LogAppender appender, PayloadUploader uploader, int maxBatchBytes) {
     this.appender = appender;
@@ -42,22 +42,22 @@ final class CommitBacklog {
   /** Returns whether {@code transaction} goes to the head of the queue. */
   boolean trySkipQueue(TransactionRecord transaction, long sizeBytes) {
     boolean skipsQueue = canSkipQueue(transaction);
-    sweepExcessBytes += skipsQueue ? 2 * sizeBytes : 0;
+    purgeExcessBytes += skipsQueue ? 2 * sizeBytes : 0;
     return skipsQueue;
   }
 
   void recordDequeue(long sizeBytes) {
     queuedBytes -= sizeBytes;
-    sweepExcessBytes = Math.max(0, sweepExcessBytes - sizeBytes);
+    purgeExcessBytes = Math.max(0, purgeExcessBytes - sizeBytes);
   }
 
   /**
-   * A sweep's timeout is shorter than the queue of a saturated log, and reads wait for its deletes.
-   * Sweeps take half of the bytes at most, so a mass expiry starves no client.
+   * A purge's timeout is shorter than the queue of a saturated log, and it frees memory. Purges
+   * take half of the bytes at most, so a mass expiry starves no client.
    */
   private boolean canSkipQueue(TransactionRecord transaction) {
-    return sweepExcessBytes < maxBatchBytes
-        && OverdueGuard.isExpiry(transaction)
+    return purgeExcessBytes < maxBatchBytes
+        && transaction.isPurge()
         && appender.estimateDrainNanos(queuedBytes) > 0;
   }
 }

@@ -7,6 +7,7 @@ import io.sealstore.log.Pacer;
 import io.sealstore.log.client.Append;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
+import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
@@ -18,9 +19,12 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.runtime.Tracer.Span;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.RetryRead;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
@@ -28,12 +32,12 @@ import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.Submission;
-import io.sealstore.transaction.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +66,11 @@ final class CommitBatcher {
       OutcomeHandler handler,
       @Nullable Split split,
       long arrivalNanos,
-      ExpiryCheck expiryCheck,
       CompletionTracker.Cohort cohort) {}
 
   /** Excludes the time that a commit waits for a reader, which its client can make long. */
   final CompletionTracker appends = new CompletionTracker();
 
-  final OverdueGuard overdueGuard;
   final CommitBacklog backlog;
 
   private final Environment environment;
@@ -81,8 +83,8 @@ final class CommitBatcher {
   private final LogAppender appender;
   private final PayloadUploader uploader;
   private final Pacer pacer;
-  private final ClusterClock clock;
-  private final TimeToLiveQueue timeToLiveQueue;
+  private final BarrierClock clock;
+  private final ReadBarrier barrier;
   private final Deque<Commit> queue = new ArrayDeque<>();
 
   /** Each of these is a batch of its own. */
@@ -102,7 +104,8 @@ final class CommitBatcher {
       GatewaySettings settings,
       ReaderPool readers,
       ReadRouter router,
-      ClusterClock clock,
+      ReadBarrier barrier,
+      BarrierClock clock,
       DiskPressureTracker diskPressure,
       BatchSlots slots) {
     this.environment = context.environment();
@@ -115,11 +118,8 @@ final class CommitBatcher {
     this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
     this.backlog = new CommitBacklog(appender, uploader, settings.maxBatchBytes());
     this.clock = clock;
-    this.overdueGuard = new OverdueGuard(environment, readers, router, clock);
-    this.conflictReader = new ConflictReader(router, overdueGuard);
-    this.timeToLiveQueue =
-        new TimeToLiveQueue(
-            environment, clock, new Pacer(environment, settings.barrierIntervalNanos(), null));
+    this.barrier = barrier;
+    this.conflictReader = new ConflictReader(router);
     this.pacer = new Pacer(environment, settings.batchIntervalNanos(), slots);
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.droppedCount =
@@ -140,7 +140,6 @@ final class CommitBatcher {
                 "gateway_discarded_uploads", "Large commits whose parts replay had discarded");
     environment.addMessageHandler(Verdicts.class, this::handleVerdicts);
     environment.addFlushHandler(FlushStage.COMMIT_BATCHES, this::startBatches);
-    environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::renewExpiryChecks);
     environment.scheduleRepeatedly(
         Timing.TICK_NANOS,
         () -> {
@@ -164,12 +163,36 @@ final class CommitBatcher {
             conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog));
   }
 
+  /**
+   * Rule 13: a record that depends on time gets the stamp of a round that starts after it arrived.
+   */
   void addCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
-    if (hasTimeToLive(submission.transaction().mutations())) {
-      timeToLiveQueue.addCommit(call, () -> startCommit(call, submission, handler));
+    TransactionRecord record = submission.transaction();
+    if (record.dependsOnTime() || hasTimeToLive(record.mutations())) {
+      barrier.requestBarrier(
+          _ -> startCommit(call, submission, handler),
+          () -> call.sendReply(ReadRouter.BARRIER_TIMEOUT));
     } else {
       startCommit(call, submission, handler);
     }
+  }
+
+  /**
+   * Appends a purge or a pin under a new id, and answers {@code call}. It is never refreshed,
+   * because a refresh ignores purges.
+   */
+  void addOwnRecord(ClientCall call, Function<TransactionId, TransactionRecord> recordFactory) {
+    var id =
+        new TransactionId(environment.getRandom().nextLong(), /* slot= */ 0, /* sequence= */ 1);
+    addCommit(
+        call,
+        new Submission(
+            recordFactory.apply(id),
+            /* isResubmission= */ false,
+            /* isRefreshed= */ true,
+            Priority.NORMAL,
+            Contention.NONE),
+        (_, outcome, isFromLog) -> call.sendOutcome(outcome, isFromLog));
   }
 
   private static boolean hasTimeToLive(List<Mutation> mutations) {
@@ -223,28 +246,14 @@ final class CommitBatcher {
 
   private void addSubmission(
       ClientCall call, Submission submission, OutcomeHandler handler, @Nullable Split split) {
-    addSubmission(call, submission, handler, split, /* hasCheckedExpiry= */ false);
-  }
 
-  private void addSubmission(
-      ClientCall call,
-      Submission submission,
-      OutcomeHandler handler,
-      @Nullable Split split,
-      boolean hasCheckedExpiry) {
     long nowNanos = environment.getNanoTime();
     if (unansweredCount++ == 0) {
       lastProgressNanos = nowNanos;
     }
-    var expiryCheck = new ExpiryCheck();
-    if (hasCheckedExpiry) {
-      expiryCheck.recordPass(nowNanos);
-    }
-    var commit =
-        new Commit(call, submission, handler, split, nowNanos, expiryCheck, appends.startRequest());
+    var commit = new Commit(call, submission, handler, split, nowNanos, appends.startRequest());
     boolean skipsQueue = backlog.trySkipQueue(submission.transaction(), call.sizeBytes());
-    // At the end of a long queue, a check would be outdated every time.
-    enqueueCommit(commit, /* isFirst= */ hasCheckedExpiry || skipsQueue);
+    enqueueCommit(commit, /* isFirst= */ skipsQueue);
   }
 
   private void enqueueCommit(Commit commit, boolean isFirst) {
@@ -257,34 +266,19 @@ final class CommitBatcher {
     }
   }
 
-  /** Returns false after a long pause, until nodes of this gateway's log have answered. */
-  boolean hasLogTime() {
-    return clock.hasLogTime();
-  }
-
-  boolean lacksClusterTime() {
-    return clock.isUnbounded();
-  }
-
-  /** Returns whether commits with a time to live are refused for lack of the cluster's time. */
-  boolean isRefusingTimeToLive() {
-    return timeToLiveQueue.isRefusing();
-  }
-
   /** Returns how long commits have been waiting without any answer. */
   long getStallNanos() {
     return unansweredCount == 0 ? 0 : environment.getNanoTime() - lastProgressNanos;
   }
 
   private void startBatches() {
-    timeToLiveQueue.advanceQueue();
-    if ((queue.isEmpty() && splitQueue.isEmpty()) || !clock.hasLogTime()) {
+    if (queue.isEmpty() && splitQueue.isEmpty()) {
       return;
     }
     long nowNanos = environment.getNanoTime();
     int maxRequestCount = settings.staging().isEnabled() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
-        && diskPressure.acceptsDeletes()
+        && canAppend()
         && appender.getAwaitingGrantCount() < maxRequestCount
         && appender.computeFreeBytes() > 0
         && (backlog.queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
@@ -297,7 +291,7 @@ final class CommitBatcher {
           && batchBytes < maxBatchBytes) {
         Commit commit = queue.removeFirst();
         backlog.recordDequeue(commit.call().sizeBytes());
-        if (!tryDropCommit(commit, nowNanos) && !tryCheckExpiry(commit, nowNanos)) {
+        if (!tryDropCommit(commit, nowNanos)) {
           commits.add(commit);
           batchBytes += (int) commit.call().sizeBytes();
         }
@@ -306,15 +300,19 @@ final class CommitBatcher {
         startBatch(commits, batchBytes);
       }
     }
-    while (!splitQueue.isEmpty() && diskPressure.acceptsDeletes()) {
+    while (!splitQueue.isEmpty() && canAppend()) {
       Commit commit = splitQueue.removeFirst();
-      if (tryDropCommit(commit, nowNanos) || tryCheckExpiry(commit, nowNanos)) {
+      if (tryDropCommit(commit, nowNanos)) {
         continue;
       }
       long valueBytes =
           PayloadUploader.sumValueBytes(commit.submission().transaction().mutations());
       startBatch(List.of(commit), (int) (commit.call().sizeBytes() - valueBytes));
     }
+  }
+
+  private boolean canAppend() {
+    return diskPressure.acceptsDeletes() && clock.isCurrent();
   }
 
   private boolean tryDropCommit(Commit commit, long nowNanos) {
@@ -325,64 +323,6 @@ final class CommitBatcher {
     commit.cohort().finishRequest(/* isCompleted= */ false);
     droppedCount.increment();
     commit.call().dropCommit();
-    return true;
-  }
-
-  private boolean needsExpiryCheck(Commit commit, long nowNanos) {
-    return !commit.expiryCheck().isValid(nowNanos)
-        && overdueGuard.needsCheck(commit.submission(), nowNanos);
-  }
-
-  /**
-   * Checks the commits that are next while they keep their turn. In a slow queue, one that left for
-   * its check would find that outdated whenever its turn came.
-   */
-  private void renewExpiryChecks() {
-    long nowNanos = environment.getNanoTime();
-    for (Batch batch : batches.values()) {
-      if (!batch.hasPosition) {
-        batch.commits.forEach(commit -> renewExpiryCheck(commit, nowNanos));
-      }
-    }
-    queue.stream()
-        .limit(Position.MAX_RECORDS_PER_ENTRY)
-        .forEach(commit -> renewExpiryCheck(commit, nowNanos));
-  }
-
-  private void renewExpiryCheck(Commit commit, long nowNanos) {
-    ExpiryCheck check = commit.expiryCheck();
-    if (check.isRenewalDue(nowNanos) && overdueGuard.needsCheck(commit.submission(), nowNanos)) {
-      check.recordRenewalStart();
-      overdueGuard.checkReads(
-          commit.call(),
-          commit.submission(),
-          () -> {
-            long endNanos = environment.getNanoTime();
-            // The check of an abandoned commit ends without a result.
-            if (!commit.call().isAbandoned(endNanos)) {
-              check.recordPass(endNanos);
-            }
-          });
-    }
-  }
-
-  /** Returns true if {@code commit} waits for the readers, and then joins its queue again. */
-  private boolean tryCheckExpiry(Commit commit, long nowNanos) {
-    if (!needsExpiryCheck(commit, nowNanos)) {
-      return false;
-    }
-    unansweredCount--;
-    commit.cohort().finishRequest(/* isCompleted= */ false);
-    overdueGuard.checkReads(
-        commit.call(),
-        commit.submission(),
-        () ->
-            addSubmission(
-                commit.call(),
-                commit.submission(),
-                commit.handler(),
-                commit.split(),
-                /* hasCheckedExpiry= */ true));
     return true;
   }
 
@@ -481,11 +421,8 @@ final class CommitBatcher {
     @Override
     public byte[] getFilterInput() {
       List<Submission> submissions = new ArrayList<>(commits.size());
-      long nowNanos = environment.getNanoTime();
       for (Commit commit : commits) {
-        Submission submission = commit.submission();
-        submissions.add(
-            overdueGuard.needsLease(submission, nowNanos) ? submission.requireLease() : submission);
+        submissions.add(commit.submission());
       }
       return FilterFormat.encodeInput(submissions);
     }
@@ -506,9 +443,7 @@ final class CommitBatcher {
       for (Commit commit : commits) {
         transactions.add(commit.submission().transaction());
       }
-      var stamp =
-          new BatchStamp(
-              clock.getLogTimeMillis(), clock.getLatestMillis(), readers.hasFullReader());
+      BatchStamp stamp = clock.createStamp();
       long incarnation = environment.getSelf().incarnation();
       return split == null
           ? BatchEntry.encodeEntry(incarnation, batchId, stamp, transactions)
@@ -528,8 +463,7 @@ final class CommitBatcher {
           passedCommits.add(commit);
         } else if (refusal.verdict() == Verdict.SNAPSHOT_TOO_OLD) {
           refresher.refreshSnapshot(commit.call(), commit.submission(), suspendCommit(commit));
-        } else if (refusal.verdict() == Verdict.CANCELLED) {
-          suspendCommit(commit).accept(commit.submission().withoutReservation());
+
         } else if (ConflictVerifier.needsVerification(commit.submission(), refusal)) {
           filteredCount.increment();
           lastProgressNanos = environment.getNanoTime();
@@ -556,12 +490,10 @@ final class CommitBatcher {
       return diskPressure.isFull();
     }
 
-    /** A record that a commit has read can become overdue while the batch waits for an offset. */
+    /** After an outage, the batch must not get the stamp of a round before it. */
     @Override
     public boolean tryWithdraw() {
-      long nowNanos = environment.getNanoTime();
-      if (nowNanos - sendNanos < Timing.TICK_NANOS
-          || commits.stream().noneMatch(commit -> needsExpiryCheck(commit, nowNanos))) {
+      if (clock.isCurrent()) {
         return false;
       }
       batches.remove(batchId);
@@ -581,7 +513,6 @@ final class CommitBatcher {
                 commit.handler(),
                 split,
                 commit.arrivalNanos(),
-                commit.expiryCheck(),
                 commit.cohort()),
             /* isFirst= */ true);
       }

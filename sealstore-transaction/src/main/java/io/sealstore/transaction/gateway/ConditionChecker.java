@@ -2,8 +2,6 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
-import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -13,12 +11,13 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.Submission;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +32,22 @@ final class ConditionChecker {
   private final ReadRouter router;
   private final ReadBarrier barrier;
   private final CommitBatcher batcher;
+  private final Purger purger;
   private final ConflictVerifier conflictVerifier;
   private final Counter failureCount;
   private final Counter staleMismatchCount;
   private final Counter retryCount;
 
   ConditionChecker(
-      Environment environment, ReadRouter router, ReadBarrier barrier, CommitBatcher batcher) {
+      Environment environment,
+      ReadRouter router,
+      ReadBarrier barrier,
+      CommitBatcher batcher,
+      Purger purger) {
     this.router = router;
     this.barrier = barrier;
     this.batcher = batcher;
+    this.purger = purger;
     this.conflictVerifier = new ConflictVerifier(router);
     Metrics metrics = environment.getMetrics();
     this.failureCount =
@@ -68,6 +73,9 @@ final class ConditionChecker {
     /** A mismatch counts only at a snapshot that includes this position (rule 10). */
     private long freshPosition = UNKNOWN_POSITION;
 
+    /** The time of the barrier beside the first comparison, or 0. */
+    private long freshMillis;
+
     /** A failed comparison that waits for {@link #freshPosition}. */
     private @Nullable CompareReply waitingReply;
 
@@ -79,7 +87,9 @@ final class ConditionChecker {
 
     private ReadBarrier.@Nullable Waiter barrierWaiter;
     private int conflictCount;
-    private boolean hasRepeatedAfterExpiry;
+
+    /** That of the comparison on which the last record depended. */
+    private ReadTime recordTime = ReadTime.NONE;
 
     Check(ClientCall call, CommitRequest request) {
       this.call = call;
@@ -121,6 +131,7 @@ final class ConditionChecker {
 
     private void handleBarrier(long offset) {
       freshPosition = Position.getSnapshotAt(offset);
+      freshMillis = barrier.getTime().passedMillis();
       if (waitingReply != null) {
         handleMismatches(waitingReply);
       }
@@ -132,7 +143,8 @@ final class ConditionChecker {
       }
       router.routeComparison(
           new ReadRouter.ReadOptions(call.session().id, request.priority()),
-          new SnapshotSelector(mode, minimumPosition, preferredPosition),
+          new SnapshotSelector(mode, minimumPosition, preferredPosition)
+              .withAttempt(freshMillis, request.contention().reservationId()),
           request.conditions(),
           this::handleComparison);
     }
@@ -148,9 +160,9 @@ final class ConditionChecker {
       if (loggedConflict != null) {
         cancelBarrier();
         // Only the client can choose the next sequence, and a refusal would deny the log's copy.
-        call.sendOutcome(loggedConflict, /* isFromLog= */ true);
+        sendOutcome(loggedConflict, /* isFromLog= */ true);
       } else if (reply instanceof CompareReply comparison) {
-        appendTransaction(comparison.snapshot());
+        appendTransaction(comparison);
       } else {
         cancelBarrier();
         call.sendReply(reply);
@@ -163,14 +175,10 @@ final class ConditionChecker {
         if (barrierWaiter == null) {
           requestBarrier();
         }
-      } else if (comparison.snapshot() < freshPosition) {
+      } else if (comparison.snapshot() < freshPosition || hasMissedExpiry(comparison.time())) {
         staleMismatchCount.increment();
         compareConditions(Mode.AT_LEAST, 0);
-      } else if (!hasRepeatedAfterExpiry
-          && batcher.overdueGuard.hasOverdueRecord(comparison.mismatches())) {
-        // A split comparison waits for the delete, but answers at the snapshot before it.
-        hasRepeatedAfterExpiry = true;
-        compareConditions(Mode.FRESH, 0);
+
       } else if (loggedConflict != null) {
         sendMismatches(comparison, loggedConflict, /* isFromLog= */ true);
       } else if (request.isResubmission()) {
@@ -181,17 +189,30 @@ final class ConditionChecker {
       }
     }
 
-    private void appendTransaction(long snapshot) {
+    private boolean hasMissedExpiry(ReadTime time) {
+      return time.passedMillis() < freshMillis
+          && time.withPassedMillis(freshMillis).isOverdue(time.validUntilMillis());
+    }
+
+    private void appendTransaction(CompareReply comparison) {
       TransactionRecord writes = request.transaction();
+      recordTime = comparison.time();
+      ReadSet reads =
+          Condition.createReadSet(request.conditions()).withValidity(writes.reads().validity());
       var record =
           new TransactionRecord(
               writes.id(),
               writes.originPosition(),
-              snapshot,
-              Condition.createReadSet(request.conditions()),
+              comparison.snapshot(),
+              recordTime.bindReads(reads, request.contention().reservationId()),
               writes.mutations(),
               writes.counterUpdates());
-      appendSubmission(createSubmission(record));
+      if (recordTime.hasUnpurgedRecord()) {
+        purger.purgeWrittenKeys(
+            call, request.priority(), record, () -> appendSubmission(createSubmission(record)));
+      } else {
+        appendSubmission(createSubmission(record));
+      }
     }
 
     private void appendSubmission(Submission submission) {
@@ -214,23 +235,17 @@ final class ConditionChecker {
     }
 
     private Submission createSubmission(TransactionRecord record) {
-      var readBuckets = new BitSet();
-      for (Condition condition : request.conditions()) {
-        readBuckets.set(BucketRange.getBucket(condition.key().getPartitionHash()));
-      }
       return new Submission(
-          record,
-          request.isResubmission(),
-          request.priority(),
-          request.contention(),
-          BucketSet.of(readBuckets));
+          record, request.isResubmission(), request.priority(), request.contention());
     }
 
     /** The filter refuses only a record that no hop has sent twice, so it may be sent again. */
     private void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog) {
-      if (outcome.verdict() != Verdict.CONFLICT || outcome.isReserved()) {
+      if (outcome.verdict() != Verdict.CONFLICT
+          || outcome.isReserved()
+          || outcome.isPastDeadline()) {
         cancelBarrier();
-        call.sendOutcome(outcome, isFromLog);
+        sendOutcome(outcome, isFromLog);
         return;
       }
       if (!isFromLog && ++conflictCount > MAX_CONFLICT_COUNT) {
@@ -245,6 +260,13 @@ final class ConditionChecker {
         minimumPosition = Math.max(minimumPosition, outcome.position());
       }
       compareConditions(Mode.AT_LEAST, outcome.position());
+    }
+
+    /** The client needs the time for the claim of a reservation. */
+    private void sendOutcome(Outcome outcome, boolean isFromLog) {
+      call.sendReply(
+          new CommitReply(
+              call.requestId(), outcome, isFromLog, 0, List.of(), List.of(), recordTime));
     }
 
     private void sendMismatches(CompareReply comparison, Outcome outcome, boolean isFromLog) {

@@ -15,11 +15,9 @@ import java.util.List;
 /** Runs the {@link RetryRead} of a commit: the read that its client would send next. */
 final class ConflictReader {
   private final ReadRouter router;
-  private final OverdueGuard overdueGuard;
 
-  ConflictReader(ReadRouter router, OverdueGuard overdueGuard) {
+  ConflictReader(ReadRouter router) {
     this.router = router;
-    this.overdueGuard = overdueGuard;
   }
 
   /** Answers {@code call} with {@code outcome}, and with values if they are due and available. */
@@ -49,8 +47,7 @@ final class ConflictReader {
         selector,
         record.mutations().stream().map(Mutation::key).toList(),
         reply -> {
-          // A split read answers at the snapshot before the deletes that it has waited for.
-          if (reply instanceof ReadReply read && !overdueGuard.hasOverdueRecord(read)) {
+          if (reply instanceof ReadReply read) {
             call.sendReply(
                 new CommitReply(
                     call.requestId(),

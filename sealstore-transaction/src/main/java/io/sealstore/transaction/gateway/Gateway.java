@@ -28,7 +28,6 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
 import io.sealstore.transaction.gateway.request.KeyCloser;
 import io.sealstore.transaction.gateway.request.RequestContext;
-import io.sealstore.transaction.time.ClusterClock;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +47,11 @@ public final class Gateway {
   private final Counter memoryFullRefusalCount;
   private final ReaderPool readers;
   private final ReadBarrier barrier;
+  private final BarrierClock clock;
   private final ReadRouter router;
   private final ChangeFeedService feed;
   private final CommitBatcher batcher;
+  private final Purger purger;
   private final ConditionChecker conditionChecker;
 
   public Gateway(NodeContext context, GatewaySettings settings) {
@@ -69,18 +70,22 @@ public final class Gateway {
     var slots = new BatchSlots(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos(), slots);
     var calls = new ReaderCalls(environment, readers);
-    var clock = new ClusterClock(context, () -> {});
-    this.router = new ReadRouter(readers, calls, barrier, clock, environment);
+    this.clock = new BarrierClock(environment, barrier, readers);
+    var ticker = new LogTicker(context, clock, readers, diskPressure);
+    this.router =
+        new ReadRouter(readers, calls, new SnapshotResolver(barrier, clock, ticker), environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher =
-        new CommitBatcher(context, settings, readers, router, clock, diskPressure, slots);
+        new CommitBatcher(context, settings, readers, router, barrier, clock, diskPressure, slots);
     this.admission =
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
 
     this.gatewayHealth = new GatewayHealth(context, router, admission, batcher, diskPressure);
-    this.conditionChecker = new ConditionChecker(environment, router, barrier, batcher);
-    new ReservationRelay(context, admission).addHandlers();
+    this.purger = new Purger(environment, admission, diskPressure, router, batcher);
+    this.conditionChecker = new ConditionChecker(environment, router, barrier, batcher, purger);
+    new ReservationRelay(context, admission, new PinWriter(environment, readers, clock, batcher))
+        .addHandlers();
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
@@ -112,7 +117,15 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      startRead(call, request.selector(), () -> batcher.overdueGuard.routeRead(call, request));
+      startRead(
+          call,
+          request.selector(),
+          () ->
+              router.routeRead(
+                  new ReadRouter.ReadOptions(call.session().id, request.priority()),
+                  request.selector(),
+                  request.keys(),
+                  call::sendReply));
     }
   }
 
@@ -124,19 +137,22 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      startRead(call, request.selector(), () -> batcher.overdueGuard.routeScan(call, request));
+      startRead(
+          call,
+          request.selector(),
+          () -> router.routeScan(call.session().id, request, call::sendReply));
     }
   }
 
   private void handleTableScanRequest(Peer client, TableScanRequest request) {
     long sizeBytes = (long) request.table().length() + request.resumeToken().length;
-    for (String table : request.laterTables()) {
-      sizeBytes += AdmissionControl.KEY_OVERHEAD_BYTES + table.length();
-    }
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      startRead(call, request.selector(), () -> batcher.overdueGuard.routeTableScan(call, request));
+      startRead(
+          call,
+          request.selector(),
+          () -> router.routeTableScan(call.session().id, request, call::sendReply));
     }
   }
 
@@ -165,7 +181,7 @@ public final class Gateway {
    * that of its first reply. The barrier fails if the cluster was created anew (rule 15).
    */
   private Runnable guardRead(ClientCall call, Runnable read) {
-    if (!environment.isSenderOutsideLog() && batcher.hasLogTime()) {
+    if (!environment.isSenderOutsideLog() && !clock.hasPaused()) {
       return read;
     }
     return () -> {
@@ -192,6 +208,14 @@ public final class Gateway {
     ClientSession session = admission.getSession(client);
     // Rule 9: a duplicate that the network made could be refused while the original commits.
     if (!session.isNewCommit(request.requestId())) {
+      return;
+    }
+    if (request.transaction().isPurge() || request.transaction().isPin()) {
+      client.send(
+          new Refusal(
+              request.requestId(),
+              Refusal.Reason.INVALID_REQUEST,
+              "only the cluster purges and pins records"));
       return;
     }
     // A client resends a slow commit. Appending each copy would multiply the load of a slow log.
@@ -228,10 +252,13 @@ public final class Gateway {
   }
 
   private void runCommit(ClientCall call, CommitRequest request) {
-    if (request.conditions().isEmpty()) {
-      batcher.addCommit(call, request);
-    } else {
+    if (!request.conditions().isEmpty()) {
       conditionChecker.checkAndCommit(call, request);
+    } else if (request.hasReadUnpurgedRecord()) {
+      purger.purgeWrittenKeys(
+          call, request.priority(), request.transaction(), () -> batcher.addCommit(call, request));
+    } else {
+      batcher.addCommit(call, request);
     }
   }
 
@@ -241,14 +268,6 @@ public final class Gateway {
         && !(diskPressure.acceptsDeletes() && hasOnlyDeletes(request.transaction()))) {
       diskFullRefusalCount.increment();
       return admission.createDiskFullRefusal(request.requestId());
-    }
-    // Rule 13: readers learn later than gateways that the disks have space again.
-    if (readers.hasSuspendedOverdueChecks() && !hasOnlyDeletes(request.transaction())) {
-      diskFullRefusalCount.increment();
-      return new Refusal(
-          request.requestId(),
-          Refusal.Reason.DISK_FULL,
-          "the disks were full within the last 5 s, and expiry is resuming; deletes are accepted");
     }
     RemoteReader fullReader = readers.findFullReader(request.transaction().mutations());
     if (fullReader != null && !hasOnlyDeletes(request.transaction())) {

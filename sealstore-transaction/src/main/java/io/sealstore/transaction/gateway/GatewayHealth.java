@@ -131,10 +131,7 @@ final class GatewayHealth {
     stallNanos =
         Math.max(
             prober.getStallNanos(), diskPressure.isFull() ? 0 : batcher.appends.getStallNanos());
-    context.health().lacksClusterTime = batcher.lacksClusterTime();
-    if (batcher.isRefusingTimeToLive()) {
-      stallNanos = Math.max(stallNanos, REPORT_DELAY_NANOS);
-    }
+
     List<GatewaySummary> summaries = listSummaries();
     // Any working gateway that a quorum hears is known to some member of another quorum.
     boolean hasQuorum = summaries.size() > context.layouts().getLayout().tolerance();

@@ -5,6 +5,7 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.ReadTime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ final class MultiShardComparison {
   private final List<Mismatch> mismatches = new ArrayList<>();
   private final Consumer<ClientMessage> onReply;
   private int missingReplyCount;
+  private ReadTime time = ReadTime.NONE;
 
   MultiShardComparison(
       List<Condition> conditions, ToIntFunction<Key> shardGetter, Consumer<ClientMessage> onReply) {
@@ -64,12 +66,13 @@ final class MultiShardComparison {
       onReply.accept(reply);
       return;
     }
+    time = time.mergeTime(comparison.time());
     for (Mismatch mismatch : comparison.mismatches()) {
       mismatches.add(mismatch.withIndex(indexes.getInt(mismatch.index())));
     }
     if (--missingReplyCount == 0) {
       mismatches.sort(Comparator.comparingInt(Mismatch::index));
-      onReply.accept(new CompareReply(0, comparison.snapshot(), mismatches));
+      onReply.accept(new CompareReply(0, comparison.snapshot(), mismatches, time));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway;
 import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ final class MultiShardRead {
   private final Consumer<ClientMessage> onReply;
   private int missingReplyCount;
   private long valueBytes;
+  private ReadTime time = ReadTime.NONE;
 
   MultiShardRead(List<Key> keys, ToIntFunction<Key> shardGetter, Consumer<ClientMessage> onReply) {
     this.keys = keys;
@@ -65,6 +67,7 @@ final class MultiShardRead {
       onReply.accept(reply);
       return;
     }
+    time = time.mergeTime(read.time());
     int replyIndex = 0;
     for (int index = 0; index < shards.length; index++) {
       if (shards[index] == shard) {
@@ -74,7 +77,7 @@ final class MultiShardRead {
       }
     }
     if (--missingReplyCount == 0) {
-      onReply.accept(new ReadReply(0, read.snapshot(), Arrays.asList(values)));
+      onReply.accept(new ReadReply(0, read.snapshot(), Arrays.asList(values), time));
     }
   }
 }

@@ -2,9 +2,7 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
-import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -26,14 +24,14 @@ import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
-import io.sealstore.transaction.time.ClusterClock;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
-/** Runs the read barrier that a request needs, then sends it to the readers of its shards. */
+/** Resolves the snapshot of a request, then sends it to the readers of its shards. */
 final class ReadRouter {
   /** Who reads. */
   record ReadOptions(long sessionId, Priority priority) {}
@@ -49,20 +47,14 @@ final class ReadRouter {
 
   private final ReaderPool readers;
   private final ReaderCalls calls;
-  private final ReadBarrier barrier;
-  private final ClusterClock clock;
+  private final SnapshotResolver resolver;
   private final Environment environment;
 
   ReadRouter(
-      ReaderPool readers,
-      ReaderCalls calls,
-      ReadBarrier barrier,
-      ClusterClock clock,
-      Environment environment) {
+      ReaderPool readers, ReaderCalls calls, SnapshotResolver resolver, Environment environment) {
     this.readers = readers;
     this.calls = calls;
-    this.barrier = barrier;
-    this.clock = clock;
+    this.resolver = resolver;
     this.environment = environment;
   }
 
@@ -74,20 +66,20 @@ final class ReadRouter {
       Consumer<ClientMessage> onReply) {
     long id = environment.createRequestId();
     environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
-    resolveSelector(
+    resolver.runRead(
         selector,
         onReply,
-        resolved -> {
+        (resolved, onRead) -> {
           environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
           int shard = findCommonShard(keys, key -> key);
           if (shard >= 0) {
-            readShard(id, shard, options, resolved, keys, onReply);
+            readShard(shard, options, resolved, keys, onRead);
           } else {
             selectCommonSnapshot(
                 options,
                 resolved,
-                onReply,
-                snapshot -> splitRead(options, resolved.toExact(snapshot), keys, onReply));
+                onRead,
+                snapshot -> splitRead(options, resolved.toExact(snapshot), keys, onRead));
           }
         });
   }
@@ -100,29 +92,30 @@ final class ReadRouter {
       Consumer<ClientMessage> onReply) {
     long id = environment.createRequestId();
     environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
-    resolveSelector(
+    resolver.runRead(
         selector,
         onReply,
-        resolved -> {
+        (resolved, onRead) -> {
           environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
           int shard = findCommonShard(conditions, Condition::key);
           if (shard >= 0) {
-            compareShard(shard, options, new CompareQuery(id, resolved, conditions), onReply);
+            compareShard(shard, options, resolved, conditions, onRead);
           } else {
             selectCommonSnapshot(
                 options,
                 resolved,
-                onReply,
-                snapshot -> splitComparison(options, snapshot, conditions, onReply));
+                onRead,
+                snapshot ->
+                    splitComparison(options, resolved.toExact(snapshot), conditions, onRead));
           }
         });
   }
 
   void routeScan(long sessionId, ScanRequest scan, Consumer<ClientMessage> onReply) {
-    resolveSelector(
+    resolver.runRead(
         scan.selector(),
         onReply,
-        selector -> {
+        (selector, onRead) -> {
           long id = environment.createRequestId();
           var request =
               new ScanRequest(
@@ -134,37 +127,42 @@ final class ReadRouter {
                   scan.limit(),
                   scan.isReverse());
           calls.startCall(
-              getShard(scan.partition()),
-              id,
-              new ShardScan(sessionId, clock.getPassedMillis(), request),
-              onReply);
+              getShard(scan.partition()), id, new ShardScan(sessionId, request), onRead);
         });
   }
 
+  /** Later pages must use the first one's snapshot, so any tick precedes that. */
   void routeTableScan(long sessionId, TableScanRequest scan, Consumer<ClientMessage> onReply) {
+    if (scan.selector().mode() == Mode.FRESH) {
+      resolver.awaitFreshSnapshot(
+          readers::getDueMillisAt,
+          onReply,
+          snapshot -> scanTable(sessionId, scan, scan.selector().toAtLeast(snapshot), onReply));
+    } else {
+      scanTable(sessionId, scan, scan.selector(), onReply);
+    }
+  }
 
-    resolveSelector(
-        scan.selector(),
-        onReply,
-        selector -> {
-          long id = environment.createRequestId();
-          var request =
-              new TableScanRequest(
-                  id,
-                  scan.priority(),
-                  selector,
-                  scan.table(),
-                  scan.shard(),
-                  scan.shardCount(),
-                  scan.resumeToken(),
-                  /* laterTables= */ List.of(),
-                  scan.ageMillis());
-          calls.startCall(
-              readers.getShard(scan.getNextBucket()),
-              id,
-              new ShardTableScan(sessionId, request),
-              onReply);
-        });
+  private void scanTable(
+      long sessionId,
+      TableScanRequest scan,
+      SnapshotSelector selector,
+      Consumer<ClientMessage> onReply) {
+    long id = environment.createRequestId();
+    var request =
+        new TableScanRequest(
+            id,
+            scan.priority(),
+            selector,
+            scan.table(),
+            scan.shard(),
+            scan.shardCount(),
+            scan.resumeToken());
+    calls.startCall(
+        readers.getShard(scan.getNextBucket()),
+        id,
+        new ShardTableScan(sessionId, request),
+        onReply);
   }
 
   /**
@@ -173,9 +171,11 @@ final class ReadRouter {
    */
   void routeValidation(
       long sessionId, ValidateRequest validation, Consumer<ClientMessage> onReply) {
-    barrier.requestBarrier(
-        offset -> {
-          long barrierSnapshot = Position.getSnapshotAt(offset);
+    Validity validity = validation.reads().validity();
+    resolver.awaitFreshSnapshot(
+        _ -> validity.pinId() == Validity.NO_PIN ? validity.validUntilMillis() : 0,
+        onReply,
+        barrierSnapshot -> {
           if (validation.reads().getCount() > MAX_VALIDATED_READ_COUNT) {
             routeRefresh(sessionId, barrierSnapshot, validation, onReply);
             return;
@@ -198,8 +198,7 @@ final class ReadRouter {
                   onReply.accept(reply);
                 }
               });
-        },
-        () -> onReply.accept(BARRIER_TIMEOUT));
+        });
   }
 
   /**
@@ -211,32 +210,14 @@ final class ReadRouter {
       long targetSnapshot,
       ValidateRequest validation,
       Consumer<ClientMessage> onReply) {
-    routeRefresh(
-        sessionId, BucketSet.ALL, targetSnapshot, /* refusesOverdue= */ false, validation, onReply);
-  }
 
-  /**
-   * Asks only the shards of {@code buckets}. See {@link ShardRefresh} for {@code refusesOverdue}.
-   */
-  void routeRefresh(
-      long sessionId,
-      BucketSet buckets,
-      long targetSnapshot,
-      boolean refusesOverdue,
-      ValidateRequest validation,
-      Consumer<ClientMessage> onReply) {
-    int[] shards = readers.listShards(buckets);
-    var replies = new RefreshReplies(shards.length, targetSnapshot, onReply);
-    for (int shard : shards) {
+    var replies = new RefreshReplies(readers.getShardCount(), targetSnapshot, onReply);
+    for (int shard = 0; shard < readers.getShardCount(); shard++) {
       long id = environment.createRequestId();
       var message =
           new ShardRefresh(
-              sessionId,
-              clock.getPassedMillis(),
-              readers.getBuckets(shard),
-              targetSnapshot,
-              refusesOverdue,
-              copyValidation(id, validation));
+              sessionId, readers.getBuckets(shard), targetSnapshot, copyValidation(id, validation));
+
       calls.startCall(shard, id, message, replies::addReply);
     }
   }
@@ -244,20 +225,6 @@ final class ReadRouter {
   private static ValidateRequest copyValidation(long requestId, ValidateRequest validation) {
     return new ValidateRequest(
         requestId, validation.priority(), validation.snapshot(), validation.reads());
-  }
-
-  /** Replaces {@link Mode#FRESH} by the position that a read barrier returns. */
-  void resolveSelector(
-      SnapshotSelector selector,
-      Consumer<ClientMessage> onRefusal,
-      Consumer<SnapshotSelector> action) {
-    if (selector.mode() != Mode.FRESH) {
-      action.accept(selector);
-      return;
-    }
-    barrier.requestBarrier(
-        offset -> action.accept(selector.toAtLeast(Position.getSnapshotAt(offset))),
-        () -> onRefusal.accept(BARRIER_TIMEOUT));
   }
 
   /** All shards must read one snapshot (rule 8), so the gateway fixes it before it splits. */
@@ -278,7 +245,6 @@ final class ReadRouter {
     }
     // The preferred position may never be released. A reader waits for it for a bounded time.
     readShard(
-        environment.createRequestId(),
         readers.chooseAnyShard(),
         options,
         selector,
@@ -298,46 +264,42 @@ final class ReadRouter {
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
     new MultiShardRead(keys, this::getShard, onReply)
-        .startReads((shard, shardKeys, onPart) ->
-            readShard(environment.createRequestId(), shard, options, selector, shardKeys, onPart));
+        .startReads(
+            (shard, shardKeys, onPart) -> readShard(shard, options, selector, shardKeys, onPart));
   }
 
   private void splitComparison(
       ReadOptions options,
-      long snapshot,
+      SnapshotSelector selector,
       List<Condition> conditions,
       Consumer<ClientMessage> onReply) {
-    var selector = SnapshotSelector.ofExact(snapshot);
     new MultiShardComparison(conditions, this::getShard, onReply)
-        .startComparisons((shard, shardConditions, onPart) -> {
-          var request = new CompareQuery(environment.createRequestId(), selector, shardConditions);
-          compareShard(shard, options, request, onPart);
-        });
+        .startComparisons((shard, shardConditions, onPart) ->
+            compareShard(shard, options, selector, shardConditions, onPart));
   }
 
   private void compareShard(
-      int shard, ReadOptions options, CompareQuery request, Consumer<ClientMessage> onReply) {
+      int shard,
+      ReadOptions options,
+      SnapshotSelector selector,
+      List<Condition> conditions,
+      Consumer<ClientMessage> onReply) {
+    var request = new CompareQuery(environment.createRequestId(), selector, conditions);
     calls.startCall(
-        shard,
-        request.requestId(),
-        new ShardCompare(options.sessionId(), clock.getPassedMillis(), request),
-        onReply);
+        shard, request.requestId(), new ShardCompare(options.sessionId(), request), onReply);
   }
 
   private void readShard(
-      long id,
       int shard,
       ReadOptions options,
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
+    long id = environment.createRequestId();
     calls.startCall(
         shard,
         id,
-        new ShardRead(
-            options.sessionId(),
-            clock.getPassedMillis(),
-            new ReadRequest(id, options.priority(), selector, keys)),
+        new ShardRead(options.sessionId(), new ReadRequest(id, options.priority(), selector, keys)),
         onReply);
   }
 

@@ -2,7 +2,6 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.BucketSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
@@ -12,7 +11,7 @@ import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Mutation;
-import io.sealstore.protocol.transaction.TableExpiry;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +19,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class ReaderPool {
   /** With two sources, the pause or crash of one delays no commit. */
   private static final int VERDICT_SOURCE_COUNT = 2;
-
-  /** Exceeds the time for which a failed reader's last snapshot is exempt from overdue checks. */
-  private static final long SUSPENSION_REPORT_EXPIRY_NANOS = Timing.MAX_LAG_NANOS * 3 / 2;
 
   private final Environment environment;
   private final List<RemoteReader> readers = new ArrayList<>();
@@ -53,7 +48,11 @@ final class ReaderPool {
 
   private long turn;
   private long newestSnapshot;
-  private long suspensionEndNanos = Long.MIN_VALUE;
+
+  /** The log time at {@link #logTimeSnapshot}. A reset lowers it, so it is not a maximum. */
+  private long logTimeMillis;
+
+  private long logTimeSnapshot;
 
   ReaderPool(NodeContext context) {
     this.environment = context.environment();
@@ -148,9 +147,8 @@ final class ReaderPool {
     return !fullReaders.isEmpty();
   }
 
-  /** Returns whether a reader may have just returned overdue records because of full disks. */
-  boolean hasSuspendedOverdueChecks() {
-    return environment.getNanoTime() < suspensionEndNanos;
+  long getLogTimeMillis() {
+    return logTimeMillis;
   }
 
   /** Returns the id of the reader behind {@code peer}, or an empty string. */
@@ -168,41 +166,29 @@ final class ReaderPool {
     return true;
   }
 
-  /** Returns the shards that have a bucket of {@code buckets}. */
-  int[] listShards(BucketSet buckets) {
-    return buckets.isAll()
-        ? IntStream.range(0, shardRanges.length).toArray()
-        : buckets.streamBuckets().map(this::getShard).distinct().toArray();
+  int getShardCount() {
+    return shardRanges.length;
   }
 
-  /**
-   * Returns whether a shard of {@code buckets} may have a record that {@code expiryFilter} selects
-   * and that is unchanged since {@code snapshot}. Its reader is then polled next. The report of a
-   * responsive reader must be of {@code minReportSnapshot} or later.
-   */
-  boolean checkExpiringRecords(
-      BucketSet buckets,
-      long snapshot,
-      long minReportSnapshot,
-      Predicate<TableExpiry> expiryFilter) {
-    boolean hasRecord = false;
-    for (int shard : listShards(buckets)) {
-      RemoteReader chosen = chosenReaders[shard];
-      if (chosen == null || !chosen.isResponsive()) {
-        hasRecord |=
-            readers.stream()
-                .noneMatch(reader ->
-                    reader.buckets.contains(shardRanges[shard])
-                        && reader.expirySnapshot >= snapshot
-                        && !reader.hasIncompleteExpiries
-                        && reader.earliestExpiries.stream().noneMatch(expiryFilter));
-      } else if (chosen.expirySnapshot < minReportSnapshot
-          || chosen.earliestExpiries.stream().anyMatch(expiryFilter)) {
-        chosen.needsPoll = true;
-        hasRecord = true;
+  /** Returns a lower bound of the expiry times that the responsive readers have reported. */
+  long getDueMillis() {
+    long dueMillis = Validity.NEVER;
+    for (RemoteReader reader : chosenReaders) {
+      if (reader != null && reader.isResponsive()) {
+        dueMillis = Math.min(dueMillis, reader.dueMillis);
       }
     }
-    return hasRecord;
+    return dueMillis;
+  }
+
+  /** Returns a lower bound of all expiry times at {@code snapshot}, which is 0 without reports. */
+  long getDueMillisAt(long snapshot) {
+    for (RemoteReader reader : chosenReaders) {
+      if (reader == null || !reader.isResponsive() || reader.dueSnapshot < snapshot) {
+        return 0;
+      }
+    }
+    return getDueMillis();
   }
 
   /** Notes that {@code sender}, if it is a reader, is running and has applied {@code snapshot}. */
@@ -221,16 +207,11 @@ final class ReaderPool {
       reader.hasNewReport = true;
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
-      if (progress.hasSuspendedOverdueChecks()) {
-        suspensionEndNanos = environment.getNanoTime() + SUSPENSION_REPORT_EXPIRY_NANOS;
-        reader.needsPoll = true;
-      }
-      if (progress.isServing()) {
-        reader.hasIncompleteExpiries = progress.hasSuspendedOverdueChecks();
-        reader.earliestExpiries = progress.earliestExpiries();
-        reader.expirySnapshot = progress.snapshot();
-      } else if (!progress.buckets().equals(reader.buckets)) {
-        reader.expirySnapshot = -1;
+      reader.dueMillis = progress.dueMillis();
+      reader.dueSnapshot = progress.snapshot();
+      if (progress.isServing() && progress.snapshot() >= logTimeSnapshot) {
+        logTimeSnapshot = progress.snapshot();
+        logTimeMillis = progress.logTimeMillis();
       }
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());

@@ -2,8 +2,7 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Peer;
-import io.sealstore.protocol.transaction.TableExpiry;
-import java.util.List;
+import io.sealstore.protocol.transaction.Validity;
 
 /**
  * What a gateway knows about one reader. Silence is counted in polls, which a pause cannot skew.
@@ -31,14 +30,10 @@ final class RemoteReader {
   BucketRange buckets = BucketRange.NONE;
   long snapshot;
 
-  /** As of the last report while this reader served. */
-  List<TableExpiry> earliestExpiries = List.of();
+  /** A lower bound of its expiry times at {@link #dueSnapshot}. */
+  long dueMillis = Validity.NEVER;
 
-  /** The snapshot of {@link #earliestExpiries}, or -1 if no report has covered these buckets. */
-  long expirySnapshot = -1;
-
-  /** Whether {@link #earliestExpiries} may omit records, because the disks refused deletes. */
-  boolean hasIncompleteExpiries;
+  long dueSnapshot = -1;
 
   boolean needsPoll = true;
   boolean isServing;

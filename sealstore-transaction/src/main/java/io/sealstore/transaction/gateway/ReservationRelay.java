@@ -12,9 +12,11 @@ import io.sealstore.protocol.message.ReaderMessage.RelayedReserve;
 import io.sealstore.protocol.message.ReaderMessage.ReservationDecision;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Claim;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -24,25 +26,26 @@ import java.util.function.Predicate;
 final class ReservationRelay {
   private static final long SWEEP_INTERVAL_NANOS = ReserveReply.MAX_POLL_NANOS / 2;
 
-  private record Poll(long reservationId, ClientCall call, long startNanos) {}
+  private record Poll(long reservationId, Claim claim, ClientCall call, long startNanos) {}
 
   private final NodeContext context;
   private final Environment environment;
   private final AdmissionControl admission;
+  private final PinWriter pins;
   private final OnDemandTimer sweepTimer;
   private final Map<Long, Poll> pollsById = new LinkedHashMap<>();
 
-  ReservationRelay(NodeContext context, AdmissionControl admission) {
+  ReservationRelay(NodeContext context, AdmissionControl admission, PinWriter pins) {
     this.context = context;
     this.environment = context.environment();
     this.admission = admission;
+    this.pins = pins;
     this.sweepTimer = new OnDemandTimer(environment, this::endOldPolls);
   }
 
   void addHandlers() {
     environment.addMessageHandler(ReserveRequest.class, this::handleRequest);
-    environment.addMessageHandler(
-        UnreserveRequest.class, (_, release) -> sendToSequencer(new RelayedRelease(release)));
+    environment.addMessageHandler(UnreserveRequest.class, this::handleRelease);
     environment.addMessageHandler(
         ReservationDecision.class,
         (_, decision) -> endPoll(decision.reservationId(), decision.status(), decision.position()));
@@ -62,10 +65,15 @@ final class ReservationRelay {
     if (call != null) {
       long id = request.reservationId();
       endPoll(id, Status.WAITING, 0);
-      pollsById.put(id, new Poll(id, call, environment.getNanoTime()));
+      pollsById.put(id, new Poll(id, request.claim(), call, environment.getNanoTime()));
       sweepTimer.arm(SWEEP_INTERVAL_NANOS);
       sendToSequencer(new RelayedReserve(request));
     }
+  }
+
+  private void handleRelease(Peer unusedClient, UnreserveRequest release) {
+    pins.endPin(release.reservationId());
+    sendToSequencer(new RelayedRelease(release));
   }
 
   /** Each waiter of a client that has crashed would otherwise hold up its keys for a lease. */
@@ -94,8 +102,18 @@ final class ReservationRelay {
 
   private void endPoll(long reservationId, Status status, long position) {
     Poll poll = pollsById.remove(reservationId);
-    if (poll != null) {
-      poll.call().sendReply(new ReserveReply(poll.call().requestId(), status, position));
+    if (poll == null) {
+      return;
+    }
+    ClientCall call = poll.call();
+    LongConsumer sender =
+        pinPosition ->
+            call.sendReply(
+                new ReserveReply(call.requestId(), status, Math.max(position, pinPosition)));
+    if (status == Status.GRANTED && pins.needsPin(poll.claim().reads())) {
+      pins.startPin(call, reservationId, poll.claim().reads(), sender);
+    } else {
+      sender.accept(0);
     }
   }
 

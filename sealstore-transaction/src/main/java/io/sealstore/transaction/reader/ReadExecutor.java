@@ -5,6 +5,7 @@ import static io.sealstore.transaction.store.ReadCost.ROW_STEP_COUNT;
 import static io.sealstore.transaction.store.RecordStore.ROW_OVERHEAD_BYTES;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
@@ -25,12 +26,14 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TableRow;
 import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.ReadCost;
 import io.sealstore.transaction.store.ReadSetCheck;
 import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.RecordVisitor;
 import io.sealstore.transaction.store.ScanResult;
+import io.sealstore.transaction.store.SnapshotView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -114,7 +117,7 @@ final class ReadExecutor {
     store.getReadCost().addSteps(REQUEST_STEP_COUNT);
     ReadSetCheck refresh = query.refresh();
     if (refresh != null) {
-      Outcome outcome = refresh.checkNextPage(store);
+      Outcome outcome = refresh.checkNextPage(store, state.getAppliedSnapshot());
       return outcome == null
           ? null
           : new ValidateReply(query.request().requestId(), state.getAppliedSnapshot(), outcome);
@@ -139,12 +142,13 @@ final class ReadExecutor {
   }
 
   private @Nullable ReadReply tryCheapRead(RecordStore store, ReadRequest request, long snapshot) {
+    SnapshotView view = store.openView(snapshot, request.selector().reservationId());
     List<Key> keys = request.keys();
     List<VersionedValue> values = new ArrayList<>(keys.size());
     long endStepCount = store.getReadCost().getStepCount() + CHEAP_STEP_COUNT;
     int remainingBytes = Math.min(CHEAP_REPLY_BYTES, maxReplyBytes);
     for (int index = 0; index < keys.size(); index++) {
-      VersionedValue value = store.getValue(keys.get(index), snapshot, remainingBytes);
+      VersionedValue value = view.getValue(keys.get(index), remainingBytes);
       if (value.isOmitted() || store.getReadCost().getStepCount() > endStepCount) {
         return null;
       }
@@ -152,10 +156,11 @@ final class ReadExecutor {
       values.add(value);
     }
     keyCounter.add(keys.size());
-    return new ReadReply(request.requestId(), snapshot, values);
+    return new ReadReply(request.requestId(), snapshot, values, view.getReadTime());
   }
 
   private ReadReply readKeys(RecordStore store, ReadRequest request, long snapshot) {
+    SnapshotView view = store.openView(snapshot, request.selector().reservationId());
     List<Key> keys = request.keys();
     List<VersionedValue> values = new ArrayList<>(keys.size());
     ReadCost cost = store.getReadCost();
@@ -168,7 +173,7 @@ final class ReadExecutor {
         store.prefetchRecords(
             keys.subList(index, Math.min(keys.size(), index + PREFETCH_KEY_COUNT)));
       }
-      values.add(store.getValue(keys.get(index), snapshot));
+      values.add(view.getValue(keys.get(index), Limits.MAX_VALUE_BYTES));
       replyBytes += values.getLast().value().length;
     }
     int omittedCount = keys.size() - values.size();
@@ -176,33 +181,39 @@ final class ReadExecutor {
     omittedCounter.add(omittedCount);
     keyCounter.add(keys.size());
     cost.addSteps(omittedCount + replyBytes / BYTES_PER_STEP);
-    return new ReadReply(request.requestId(), snapshot, values);
+    return new ReadReply(request.requestId(), snapshot, values, view.getReadTime());
   }
 
   private @Nullable CompareReply compareConditions(
       RecordStore store, ReadQuery query, long snapshot, int stepCount) {
-    List<Mismatch> mismatches =
-        Objects.requireNonNull(query.comparison()).compareConditions(store, snapshot, stepCount);
+    ConditionCheck comparison = Objects.requireNonNull(query.comparison());
+    List<Mismatch> mismatches = comparison.compareConditions(store, snapshot, stepCount);
     if (mismatches == null) {
       return null;
     }
     comparisonCounter.increment();
-    return new CompareReply(query.request().requestId(), snapshot, mismatches);
+    return new CompareReply(
+        query.request().requestId(), snapshot, mismatches, comparison.getReadTime());
   }
 
   private ScanReply scanPartition(RecordStore store, ScanRequest request, long snapshot) {
+    SnapshotView view = store.openView(snapshot, request.selector().reservationId());
     ScanResult result =
-        store.scanPartition(
+        view.scanPartition(
             request.partition(),
             request.range(),
             request.isReverse(),
-            snapshot,
             request.limit(),
             maxReplyBytes);
     rowCounter.add(result.rows().size());
     store.getReadCost().addSteps(result.sizeBytes() / BYTES_PER_STEP);
     return new ScanReply(
-        request.requestId(), snapshot, result.rows(), result.hasMore(), result.lastSortKey());
+        request.requestId(),
+        snapshot,
+        result.rows(),
+        result.hasMore(),
+        result.lastSortKey(),
+        view.getReadTime());
   }
 
   private ClientMessage scanTable(RecordStore store, TableScanRequest request, long snapshot) {

@@ -8,14 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that a reader has admitted.
  *
- * @param gatewayPassedMillis a time that had passed when the gateway sent the request, or 0
  * @param exactSnapshot the snapshot that must be readable, or {@link #NEWEST}
  * @param refresh the progress of a refresh, or null for another request
  * @param comparison the progress of a comparison, or null for another request
  */
 record ReadQuery(
     long sessionId,
-    long gatewayPassedMillis,
     ClientMessage request,
     long exactSnapshot,
     @Nullable ReadSetCheck refresh,

@@ -55,7 +55,6 @@ final class ReadService {
   private final Shard shard;
   private final long maxQueuedBytes;
   private final ReadExecutor executor;
-  private final OverdueReads overdueReads;
   private final RequestQueue<ReadQuery> queue;
   private final FairScheduler<Waiter<ReadQuery>> scheduler;
   private final Counter scheduledCounter;
@@ -63,25 +62,11 @@ final class ReadService {
   private final List<Key> prefetchedKeys = new ArrayList<>();
 
   ReadService(
-      Environment environment,
-      ReaderSettings settings,
-      Shard shard,
-      ReadExecutor executor,
-      ExpirySweeper sweeper) {
+      Environment environment, ReaderSettings settings, Shard shard, ReadExecutor executor) {
     this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
     this.executor = executor;
-    this.overdueReads =
-        new OverdueReads(
-            environment,
-            sweeper,
-            waiter ->
-                refuseRequest(
-                    waiter.peer,
-                    waiter.request.request(),
-                    Reason.UNAVAILABLE,
-                    "an expired record awaits its deletion"));
     this.queue = new RequestQueue<>(environment, maxQueuedBytes, this::handleTimeout);
     this.scheduler = new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
     this.scheduledCounter =
@@ -105,7 +90,6 @@ final class ReadService {
 
   /** Answers the requests whose position {@code state} has applied. */
   void answerRequests(ShardState state) {
-    overdueReads.continueReads(state.getStore(), this::scheduleRequest);
     List<Waiter<ReadQuery>> waiters = queue.removeReady(state.getAppliedSnapshot());
     if (waiters.isEmpty() && scheduler.isEmpty()) {
       return;
@@ -139,7 +123,6 @@ final class ReadService {
                 "the reader is catching up");
     queue.removeReady(Long.MAX_VALUE).forEach(refuser);
     scheduler.removeRequests(refuser);
-    overdueReads.refuseReads();
   }
 
   private void handleRead(Peer peer, ShardRead read) {
@@ -152,8 +135,7 @@ final class ReadService {
       }
       sizeBytes += OBJECT_BYTES + key.getEncoded().length;
     }
-    enqueueRead(
-        peer, read.sessionId(), read.passedMillis(), request, request.selector(), null, sizeBytes);
+    enqueueRead(peer, read.sessionId(), request, request.selector(), null, sizeBytes);
   }
 
   private void handleCompare(Peer peer, ShardCompare compare) {
@@ -165,29 +147,15 @@ final class ReadService {
       }
       sizeBytes += 2 * OBJECT_BYTES + condition.getSizeBytes();
     }
-    var comparison = new ConditionCheck(request.conditions());
-    enqueueRead(
-        peer,
-        compare.sessionId(),
-        compare.passedMillis(),
-        request,
-        request.selector(),
-        comparison,
-        sizeBytes);
+    var comparison = new ConditionCheck(request.conditions(), request.selector().reservationId());
+    enqueueRead(peer, compare.sessionId(), request, request.selector(), comparison, sizeBytes);
   }
 
   private void handleScan(Peer peer, ShardScan scan) {
     ScanRequest request = scan.request();
     if (checkShard(peer, request, request.partition())) {
       long sizeBytes = request.partition().getEncoded().length + getSizeBytes(request.range());
-      enqueueRead(
-          peer,
-          scan.sessionId(),
-          scan.passedMillis(),
-          request,
-          request.selector(),
-          null,
-          sizeBytes);
+      enqueueRead(peer, scan.sessionId(), request, request.selector(), null, sizeBytes);
     }
   }
 
@@ -195,28 +163,15 @@ final class ReadService {
     TableScanRequest request = scan.request();
     if (checkBucket(peer, request, request.getNextBucket())) {
       long sizeBytes = 2L * request.table().length() + request.resumeToken().length;
-      enqueueRead(
-          peer,
-          scan.sessionId(),
-          /* gatewayPassedMillis= */ 0,
-          request,
-          request.selector(),
-          null,
-          sizeBytes);
+      enqueueRead(peer, scan.sessionId(), request, request.selector(), null, sizeBytes);
     }
   }
 
   private void handleValidate(Peer peer, ShardValidate validate) {
     ValidateRequest request = validate.request();
     long position = Math.max(validate.barrierSnapshot(), request.snapshot());
-    var query =
-        new ReadQuery(
-            validate.sessionId(),
-            /* gatewayPassedMillis= */ 0,
-            request,
-            ReadQuery.NEWEST,
-            null,
-            null);
+    var query = new ReadQuery(validate.sessionId(), request, ReadQuery.NEWEST, null, null);
+
     enqueueWaiter(new Waiter<>(peer, query, position, 0, getSizeBytes(request.reads())));
   }
 
@@ -224,15 +179,9 @@ final class ReadService {
     ValidateRequest request = refresh.request();
     if (checkBucket(peer, request, refresh.buckets().from())
         && checkBucket(peer, request, refresh.buckets().to() - 1)) {
-      var check = new ReadSetCheck(request.snapshot(), request.reads(), refresh.refusesOverdue());
-      var query =
-          new ReadQuery(
-              refresh.sessionId(),
-              refresh.passedMillis(),
-              request,
-              request.snapshot(),
-              check,
-              null);
+      var check = new ReadSetCheck(request.snapshot(), request.reads());
+      var query = new ReadQuery(refresh.sessionId(), request, request.snapshot(), check, null);
+
       enqueueWaiter(
           new Waiter<>(peer, query, refresh.targetSnapshot(), 0, getSizeBytes(request.reads())));
     }
@@ -241,7 +190,6 @@ final class ReadService {
   private void enqueueRead(
       Peer peer,
       long sessionId,
-      long gatewayPassedMillis,
       ClientMessage request,
       SnapshotSelector selector,
       @Nullable ConditionCheck comparison,
@@ -258,8 +206,7 @@ final class ReadService {
     } else {
       long preferredPosition = isExact ? 0 : selector.preferredPosition();
       long exactSnapshot = isExact ? position : ReadQuery.NEWEST;
-      var query =
-          new ReadQuery(sessionId, gatewayPassedMillis, request, exactSnapshot, null, comparison);
+      var query = new ReadQuery(sessionId, request, exactSnapshot, null, comparison);
       enqueueWaiter(new Waiter<>(peer, query, position, preferredPosition, sizeBytes));
     }
   }
@@ -328,9 +275,7 @@ final class ReadService {
       if (reply == null) {
         return false;
       }
-      if (!overdueReads.tryWithholdReply(state.getStore(), waiter, reply)) {
-        sendReply(peer, reply);
-      }
+      sendReply(peer, reply);
     }
     return true;
   }

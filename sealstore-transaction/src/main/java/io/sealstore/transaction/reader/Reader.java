@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.ReaderMessage.RenewSnapshot;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transaction.checkpoint.Checkpoints;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
@@ -41,12 +42,13 @@ public final class Reader {
   private final ReleaseTracker releases;
   private final LogTailer tailer;
   private final Checkpoints checkpoints;
-  private final ExpirySweeper sweeper;
+  private final PurgeScheduler purges;
   private final MemoryReclaimer memory;
   private final MemoryGuard memoryGuard;
   private final DigestAuditor auditor;
   private ShardState state;
   private boolean isServing;
+  private long purgeLagMillis;
 
   public Reader(NodeContext context, ReaderSettings settings) {
     this.context = context;
@@ -59,8 +61,8 @@ public final class Reader {
     this.lagMonitor = new LagMonitor(environment);
     var executor =
         new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes(), retention);
-    this.sweeper = new ExpirySweeper(context, shard);
-    this.reads = new ReadService(environment, settings, shard, executor, sweeper);
+    this.purges = new PurgeScheduler(context, shard);
+    this.reads = new ReadService(environment, settings, shard, executor);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
     this.auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
@@ -82,7 +84,7 @@ public final class Reader {
             tailer,
             auditor,
             listener);
-    environment.addMessageHandler(PollReader.class, (gateway, _) -> gateway.send(createProgress()));
+    environment.addMessageHandler(PollReader.class, (gateway, _) -> handlePoll(gateway));
     environment.addMessageHandler(
         RenewSnapshot.class, (_, renewal) -> retention.renewSnapshot(renewal.snapshot()));
     this.memory =
@@ -103,6 +105,13 @@ public final class Reader {
     return state;
   }
 
+  private void handlePoll(Peer gateway) {
+    purges.recordPoll(gateway);
+    ReaderProgress progress = createProgress();
+    purgeLagMillis = Math.max(0, progress.logTimeMillis() - progress.dueMillis());
+    gateway.send(progress);
+  }
+
   /** A stopping reader still answers what is in flight, while the gateways turn to others. */
   private ReaderProgress createProgress() {
     return new ReaderProgress(
@@ -110,8 +119,8 @@ public final class Reader {
         isServing && !context.health().isStopping,
         memory.isMemoryFull(),
         shard.buckets(),
-        sweeper.findEarliestExpiries(state.getStore()),
-        sweeper.hasSuspendedOverdueChecks());
+        state.getStore().getLogTime().millis(),
+        purges.findDueMillis(state.getStore()));
   }
 
   private ShardState createEmptyState() {
@@ -128,6 +137,7 @@ public final class Reader {
   private void discardState() {
     tailer.stop();
     checkpoints.releaseState();
+    purges.discardPurges();
     state.close();
     state = createEmptyState();
     isServing = false;
@@ -151,12 +161,9 @@ public final class Reader {
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
       state.recordServing();
-      // The sweep comes first, because it determines which records are overdue.
-      if (!state.getReplayer().isFenced()) {
-        sweeper.continueSweep(state);
-      }
-      if (!sweeper.isAwaitingTime(state.getStore())) {
-        reads.answerRequests(state);
+      reads.answerRequests(state);
+      if (!state.getReplayer().isFenced() && !state.isCorrupt()) {
+        purges.continuePurges(state);
       }
     } else {
       reads.refuseRequests();
@@ -182,10 +189,13 @@ public final class Reader {
         "reader_read_steps",
         "Work of all reads since the last restore, in steps of about 50 ns",
         () -> state.getStore().getReadCost().getStepCount());
-    metrics.setGauge("reader_records", "Live records", () -> state.getStore().getRecordCount());
+    metrics.setGauge(
+        "reader_records",
+        "Stored records, including expired ones that await their purge",
+        () -> state.getStore().getRecordCount());
     metrics.setGauge(
         "reader_data_bytes",
-        "Size of the live keys and values",
+        "Size of the stored keys and values",
         () -> state.getStore().getDataBytes());
     metrics.setGauge(
         "reader_undo_bytes",
@@ -209,8 +219,12 @@ public final class Reader {
         settings::counterLimitBytes);
     metrics.setGauge(
         "reader_expiring_records",
-        "Live records with an expiry time",
+        "Stored records with an expiry time",
         () -> state.getStore().getExpiringRecordCount());
+    metrics.setGauge(
+        "reader_purge_lag_millis",
+        "Log time for which the oldest expired record has awaited its purge",
+        () -> purgeLagMillis);
   }
 
   private final class LogListener

@@ -43,6 +43,7 @@ final class ShardState implements AutoCloseable {
    */
   void finishRestore(long restoredOffset, long readableOffset) {
     firstReadableOffset = readableOffset;
+    store.setLogTime(Position.getSnapshotAt(restoredOffset), replayer.getLogTime());
     store.discardSnapshotsBelow(Position.getSnapshotAt(readableOffset));
     history.setFirstReplayedOffset(restoredOffset + 1);
     recordAppliedOffset(restoredOffset);

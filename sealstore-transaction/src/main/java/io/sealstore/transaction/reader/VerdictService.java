@@ -93,6 +93,7 @@ final class VerdictService {
             waiter.request.requestId(),
             readerId,
             state.getAppliedSnapshot(),
+            state.getStore().getLogTime().millis(),
             firstOffset,
             firstClusterOffset,
             range));

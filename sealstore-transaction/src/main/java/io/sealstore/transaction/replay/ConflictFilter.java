@@ -130,9 +130,6 @@ public final class ConflictFilter implements GrantFilter {
         hotKeys.recordConflict(refusal.causeHash());
         return refusal;
       }
-      if (input.needsLease(index) && !reservations.isHolder(reservationId)) {
-        return new Outcome(Verdict.CANCELLED, record.getSnapshot(), 0);
-      }
       if (!input.isRefreshed(index) && refreshPolicy.needsRefresh(section, record)) {
         refreshCounter.increment();
         return new Outcome(Verdict.SNAPSHOT_TOO_OLD, record.getSnapshot(), 0);

@@ -9,8 +9,6 @@ import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.format.SortKeyLists;
 import io.sealstore.transaction.reservation.Reservation.Access;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and ranges of the granted reservations, against which the filter checks writes. */
@@ -30,18 +28,6 @@ final class HeldReads {
   void removeHolder(Reservation holder) {
     index.removeAccesses(holder.reads);
     rangeCount -= holder.claim.reads().ranges().size();
-  }
-
-  /** Returns the holder of the highest rank that has read any of {@code writes}. */
-  @Nullable Reservation findLastReader(List<Access> writes) {
-    return writes.stream()
-        .flatMap(write ->
-            index.getAccesses(write.hash()).descendingSet().stream()
-                .filter(write::overlaps)
-                .limit(1))
-        .map(Access::owner)
-        .max(Comparator.comparingLong(holder -> holder.rank))
-        .orElse(null);
   }
 
   /**

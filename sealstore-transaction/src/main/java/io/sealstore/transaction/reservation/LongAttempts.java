@@ -60,14 +60,13 @@ final class LongAttempts {
 
   /**
    * Returns those that must end so that the others delay {@code waiter} by at most {@code
-   * maxWaitNanos}, and from its preemption time on those that are overdue. Only an expiry ends one
-   * of a higher priority.
+   * maxWaitNanos}, and from its preemption time on those that are overdue. All have its priority.
    */
   List<Reservation> findExcess(Reservation waiter, long maxWaitNanos, long nowNanos) {
     List<Reservation> excess = new ArrayList<>();
     long waitNanos = 0;
     for (Reservation predecessor : findPredecessors(waiter)) {
-      if (predecessor.priorityLevel != waiter.priorityLevel && !waiter.claim.isExpiry()) {
+      if (predecessor.priorityLevel != waiter.priorityLevel) {
         continue;
       }
       long remainingNanos = getRemainingNanos(predecessor, nowNanos);

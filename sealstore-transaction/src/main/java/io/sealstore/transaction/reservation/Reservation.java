@@ -46,10 +46,7 @@ final class Reservation {
 
   final long id;
 
-  /**
-   * A reservation waits only for those of a lower rank, so there is no deadlock. An odd rank is
-   * that of an expiry, between two others.
-   */
+  /** A reservation waits only for those of a lower rank, so there is no deadlock. */
   long rank;
 
   final long arrivalIndex;
@@ -100,7 +97,7 @@ final class Reservation {
   Reservation(Peer gateway, ReserveRequest request, long arrivalIndex) {
     this.id = request.reservationId();
     this.priorityLevel = request.priority().ordinal();
-    this.rank = computeRank(priorityLevel, 2 * arrivalIndex);
+    this.rank = computeRank(priorityLevel, arrivalIndex);
     this.arrivalIndex = arrivalIndex;
     this.claim = request.claim();
     this.isStarving = claim.isStarving();
@@ -124,11 +121,6 @@ final class Reservation {
   /** Returns the rank of a record without a reservation. */
   static long computeLastRank(int priorityLevel) {
     return computeRank(priorityLevel, LAST_ARRIVAL);
-  }
-
-  /** Moves this reservation directly behind {@code holder}, or before all others. */
-  void moveBehind(@Nullable Reservation holder) {
-    rank = holder == null ? Long.MIN_VALUE : holder.rank | 1;
   }
 
   boolean isHolder() {

@@ -112,12 +112,6 @@ public final class ReservationQueue {
     return estimator.isSerial(hash);
   }
 
-  /** Returns whether {@code reservationId} has been granted and has not ended. */
-  public boolean isHolder(long reservationId) {
-    Reservation reservation = findReservation(reservationId);
-    return reservation != null && reservation.isHolder();
-  }
-
   /** A record has passed the filter, which ends its reservation if it has one. */
   public void handlePassedRecord(long position, long reservationId) {
     lastPosition = position;
@@ -172,13 +166,11 @@ public final class ReservationQueue {
             - slackNanos;
     if (replaced != null) {
       reservation.rank = replaced.rank;
-    } else if (request.claim().isExpiry()) {
-      reservation.moveBehind(heldReads.findLastReader(reservation.writes));
+
     } else {
       joinWaitingReaders(reservation);
     }
-    long maxLongWaitNanos =
-        request.claim().isExpiry() ? LongAttempts.THRESHOLD_NANOS : timeoutNanos / 2;
+    long maxLongWaitNanos = timeoutNanos / 2;
     reservation.preemptionNanos = nowNanos + maxLongWaitNanos;
     if (replaced == null) {
       dismissLongAttempts(reservation, maxLongWaitNanos);
@@ -310,12 +302,9 @@ public final class ReservationQueue {
       if (!waiter.isHolder()
           && nowNanos - waiter.preemptionNanos >= 0
           && reservationsById.containsKey(waiter.id)) {
-        // Even an attempt whose remaining time is 0 exceeds a negative limit.
+
         dismissLongAttempts(
-            waiter,
-            waiter.claim.isExpiry()
-                ? -1
-                : waiter.deadlineNanos - Timing.MAX_CLIENT_ROUND_TRIP_NANOS - nowNanos);
+            waiter, waiter.deadlineNanos - Timing.MAX_CLIENT_ROUND_TRIP_NANOS - nowNanos);
       }
     }
     if (!reservationsById.isEmpty()) {

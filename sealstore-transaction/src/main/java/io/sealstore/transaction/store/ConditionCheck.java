@@ -2,14 +2,15 @@ package io.sealstore.transaction.store;
 
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
-import io.sealstore.Key;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,36 +26,27 @@ public final class ConditionCheck {
 
   private final List<Condition> conditions;
   private final List<Mismatch> mismatches = new ArrayList<>();
-  private final FirstExpiringRecord firstExpiring = new FirstExpiringRecord();
-  private long snapshot = NO_SNAPSHOT;
+  private final long pinId;
+  private @Nullable SnapshotView view;
   private int conditionIndex;
   private int remainingValueBytes = Mismatch.MAX_VALUE_BYTES;
 
   /** The first unchecked sort key of the current range, or null at its start. */
   private byte @Nullable [] resumeSortKey;
 
-  public ConditionCheck(List<Condition> conditions) {
+  /** {@code pinId} is as in {@link RecordStore#openView}. */
+  public ConditionCheck(List<Condition> conditions, long pinId) {
     this.conditions = conditions;
+    this.pinId = pinId;
   }
 
   public long getSnapshot() {
-    return snapshot;
+    return view == null ? NO_SNAPSHOT : view.getSnapshot();
   }
 
-  /** Returns the live record that expires first among those compared in ranges, if any. */
-  public @Nullable Key getFirstExpiringKey() {
-    return firstExpiring.getKey();
-  }
-
-  /**
-   * After the last call of {@link #compareConditions}, allows another comparison at any snapshot.
-   */
-  public void resetProgress() {
-    mismatches.clear();
-    firstExpiring.clearRecord();
-    snapshot = NO_SNAPSHOT;
-    conditionIndex = 0;
-    remainingValueBytes = Mismatch.MAX_VALUE_BYTES;
+  /** Describes the records that have been compared so far. */
+  public ReadTime getReadTime() {
+    return getView().getReadTime();
   }
 
   /**
@@ -65,12 +57,13 @@ public final class ConditionCheck {
    */
   public @Nullable List<Mismatch> compareConditions(
       RecordStore store, long readSnapshot, int stepCount) {
-    if (snapshot != NO_SNAPSHOT && snapshot != readSnapshot) {
+    if (view == null) {
+      view = store.openView(readSnapshot, pinId);
+    } else if (view.getSnapshot() != readSnapshot) {
       throw new IllegalArgumentException(
-          "readSnapshot=" + readSnapshot + " differs from snapshot=" + snapshot);
+          "readSnapshot=" + readSnapshot + " differs from snapshot=" + view.getSnapshot());
     }
-    snapshot = readSnapshot;
-    store.prepareRead(snapshot);
+    store.prepareRead(readSnapshot);
     ReadCost cost = store.getReadCost();
     long endStepCount = cost.getStepCount() + stepCount;
     while (conditionIndex < conditions.size() && cost.getStepCount() < endStepCount) {
@@ -78,56 +71,65 @@ public final class ConditionCheck {
       if (condition.isOnRange()) {
         compareRange(store, condition, endStepCount);
       } else {
-        compareRecord(store, condition);
+        compareKey(store, condition);
       }
       conditionIndex += resumeSortKey == null ? 1 : 0;
     }
     return conditionIndex < conditions.size() ? null : mismatches;
   }
 
-  private void compareRecord(RecordStore store, Condition condition) {
-    long version = store.findVersion(condition.key(), snapshot);
-    if ((condition.kind() == Condition.Kind.ABSENT_SINCE
-            || condition.kind() == Condition.Kind.UNCHANGED_KEY)
-        && version == NULL) {
-      compareTombstone(store, condition);
+  private SnapshotView getView() {
+    return Objects.requireNonNull(view);
+  }
+
+  private void compareKey(RecordStore store, Condition condition) {
+    KeySlice key = store.wrapReadKey(condition.key());
+    long record = getView().findRecord(key);
+    long version = getView().findLastWrite(record, key);
+    if (!getView().observeWrite(version, key)) {
+      compareAbsentKey(store, condition, record, key);
       return;
     }
     if (isMatch(condition, version, store.getReadCost())) {
-      return;
-    }
-    if (version == NULL) {
-      mismatches.add(new Mismatch(conditionIndex, VersionedValue.ABSENT, false));
       return;
     }
     boolean hasValue = Records.getValueSize(version) <= remainingValueBytes;
     byte[] value = hasValue ? RecordChecksums.copyValue(version) : KeySlice.NO_BYTES;
     remainingValueBytes -= value.length;
     store.getReadCost().addSteps(value.length / COPIED_BYTES_PER_STEP);
-    var record =
+    var actual =
         new VersionedValue(Records.getVersion(version), value, Records.getExpiryMillis(version));
-    mismatches.add(new Mismatch(conditionIndex, record, hasValue));
+    mismatches.add(new Mismatch(conditionIndex, actual, hasValue));
   }
 
-  private void compareTombstone(RecordStore store, Condition condition) {
-    long tombstone = store.findLastWrite(condition.key(), snapshot);
-    if (tombstone != NULL && Records.getVersion(tombstone) > condition.version()) {
-      mismatches.add(new Mismatch(conditionIndex, VersionedValue.ABSENT, false));
-    } else if (condition.version() < store.getHorizon()) {
+  private void compareAbsentKey(RecordStore store, Condition condition, long record, KeySlice key) {
+    boolean needsHistory =
+        condition.kind() == Condition.Kind.ABSENT_SINCE
+            || condition.kind() == Condition.Kind.UNCHANGED_KEY;
+    if (needsHistory && condition.version() < store.getHorizon()) {
       mismatches.add(new Mismatch(conditionIndex, VersionedValue.OMITTED, false));
+      return;
+    }
+    boolean isMatch =
+        needsHistory
+            ? getView().findChange(record, key, condition.version()) == NULL
+            : condition.kind() == Condition.Kind.VERSION && condition.version() == 0;
+    if (!isMatch) {
+      mismatches.add(new Mismatch(conditionIndex, VersionedValue.ABSENT, false));
     }
   }
 
+  /** {@code version} is a present record. */
   private static boolean isMatch(Condition condition, long version, ReadCost cost) {
-    if (condition.kind() == Condition.Kind.VERSION) {
-      return condition.version() == (version == NULL ? 0 : Records.getVersion(version));
-    }
-    if (version == NULL || condition.kind() == Condition.Kind.ABSENT_SINCE) {
-      return false;
-    }
-    if (condition.kind() == Condition.Kind.UNCHANGED_KEY) {
-      return Records.getVersion(version) <= condition.version();
-    }
+    return switch (condition.kind()) {
+      case VERSION -> Records.getVersion(version) == condition.version();
+      case UNCHANGED_KEY -> Records.getVersion(version) <= condition.version();
+      case VALUE, PREFIX -> matchesValue(condition, version, cost);
+      default -> false;
+    };
+  }
+
+  private static boolean matchesValue(Condition condition, long version, ReadCost cost) {
     byte[] expected = condition.value();
     byte[] value = RecordChecksums.copyValue(version);
     int sizeBytes = value.length;
@@ -145,7 +147,7 @@ public final class ConditionCheck {
     resumeSortKey = null;
     // Deletes up to this position are irrelevant. Later ones must still have their tombstones.
     long deletePosition =
-        condition.kind() == Condition.Kind.UNCHANGED_RANGE ? condition.version() : snapshot;
+        condition.kind() == Condition.Kind.UNCHANGED_RANGE ? condition.version() : getSnapshot();
     if (deletePosition < store.getHorizon()) {
       mismatches.add(new Mismatch(conditionIndex, VersionedValue.OMITTED, false));
       return;
@@ -156,8 +158,7 @@ public final class ConditionCheck {
     // The record without a sort key precedes all others and is not in the tree.
     long firstRecord = from.hasSortKey() ? NULL : index.findRecordForRead(from);
     long root = index.findRoot(from);
-    if ((firstRecord != NULL && !compareRangeRecord(store, condition, firstRecord))
-        || root == NULL) {
+    if ((firstRecord != NULL && !compareRangeRecord(condition, firstRecord)) || root == NULL) {
       return;
     }
     index
@@ -179,35 +180,27 @@ public final class ConditionCheck {
                 resumeSortKey = Records.copySortKey(record);
                 return false;
               }
-              return compareRangeRecord(store, condition, record);
+              return compareRangeRecord(condition, record);
             });
   }
 
-  /**
-   * Adds a mismatch if {@code record} is the first that violates {@code condition}, and returns
-   * whether to continue.
-   */
-  private boolean compareRangeRecord(RecordStore store, Condition condition, long record) {
-    KeySlice key = new KeySlice().wrapRecord(record);
-    long write = store.getUndoLog().findLastWrite(record, key, snapshot);
-    firstExpiring.trackRecord(record);
-    boolean isMatch =
-        write == NULL
-            || (condition.kind() == Condition.Kind.EMPTY_RANGE
-                ? Records.isTombstone(write)
-                : Records.getVersion(write) <= condition.version());
-    if (isMatch) {
-      return true;
-    }
-    long expiryMillis =
-        Records.isTombstone(write) ? Mutation.NO_EXPIRY : Records.getExpiryMillis(write);
-    if (mismatches.isEmpty() || mismatches.getLast().index() != conditionIndex) {
+  /** Returns whether {@code record} satisfies {@code condition}, and otherwise adds a mismatch. */
+  private boolean compareRangeRecord(Condition condition, long record) {
+    long write = findViolation(condition, record, new KeySlice().wrapRecord(record));
+    if (write != NULL) {
+      long expiryMillis =
+          Records.isTombstone(write) ? Mutation.NO_EXPIRY : Records.getExpiryMillis(write);
       var version = new VersionedValue(Records.getVersion(write), KeySlice.NO_BYTES, expiryMillis);
       mismatches.add(new Mismatch(conditionIndex, version, false));
     }
-    // If this record has expired, the gateway compares once more, and must meet no overdue one.
-    return condition.kind() == Condition.Kind.EMPTY_RANGE
-        && expiryMillis != Mutation.NO_EXPIRY
-        && Records.getVersion(record) > snapshot;
+    return write == NULL;
+  }
+
+  private long findViolation(Condition condition, long record, KeySlice key) {
+    if (condition.kind() == Condition.Kind.UNCHANGED_RANGE) {
+      return getView().findChange(record, key, condition.version());
+    }
+    long write = getView().findLastWrite(record, key);
+    return getView().observeWrite(write, key) ? write : NULL;
   }
 }

@@ -1,18 +1,22 @@
 package io.sealstore.transaction.store;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
- * The {@linkplain RecordStore#setMinDueMillis due times} of the live records, in a binary min-heap
- * outside the Java heap. A write leaves the element of the overwritten version in place. Such stale
- * elements are dropped when they are due, or once they are the majority. A record may return to an
- * earlier expiry time, so an element also has a hash of its version, and its {@link Parity}, in
- * bits of the locator that the index ignores.
+ * The stored records that expire, in a binary min-heap outside the Java heap. A record is
+ * <i>due</i> for its purge at its expiry time, or at the log time of its write if that is later. So
+ * a client that keeps writing past expiry times delays no other purge.
  *
- * <p>An element whose time has passed stands for later versions too, if they expire by then.
- * Otherwise each rewrite of an expired record would postpone its delete.
+ * <p>A write leaves the element of the overwritten version in place. Such stale elements are
+ * dropped when they are due, or once they are the majority. A record may return to an earlier
+ * expiry time, so an element also has a hash of its version, and its {@link Parity}, in bits of the
+ * locator that the index ignores.
  *
  * <pre>
  * element = i64 dueMillis, i64 locator
@@ -40,14 +44,14 @@ final class ExpiryQueue {
   private long elementCount;
   private long recordCount;
   private long examinedIndex;
-  private long minDueMillis;
+  private LogTime time = LogTime.ZERO;
 
   ExpiryQueue(SlabAllocator allocator, RecordIndex index) {
     this.allocator = allocator;
     this.index = index;
   }
 
-  /** Returns the number of live records that have an expiry time. */
+  /** Returns the number of stored records that have an expiry time. */
   long getRecordCount() {
     return recordCount;
   }
@@ -57,35 +61,37 @@ final class ExpiryQueue {
     recordCount -= oldMillis != Mutation.NO_EXPIRY ? 1 : 0;
     if (newMillis != Mutation.NO_EXPIRY) {
       recordCount++;
-      addElement(Math.max(newMillis, minDueMillis), key, version);
+      addElement(Math.max(newMillis, time.millis()), key, version);
       removeStaleElements(EXAMINED_COUNT_PER_INSERTION);
     }
   }
 
-  void setMinDueMillis(long minDueMillis) {
-    this.minDueMillis = minDueMillis;
+  void setLogTime(LogTime newTime) {
+    boolean isReset = newTime.getResetPosition() != time.getResetPosition();
+    time = newTime;
+    if (isReset) {
+      long maxMillis =
+          time.resets().stream().mapToLong(LogTime.Reset::previousMillis).max().orElse(0);
+      lowerDueTimes(/* elementIndex= */ 0, maxMillis);
+    }
   }
 
-  /** Lowers the due times through {@code maxMillis} to {@code timeMillis}, or the expiry time. */
-  void lowerDueTimes(long timeMillis, long maxMillis) {
-    lowerDueTimes(/* elementIndex= */ 0, timeMillis, maxMillis);
-  }
-
-  /** A lowered element moves only towards the root, among those that were already visited. */
-  private void lowerDueTimes(long elementIndex, long timeMillis, long maxMillis) {
+  /**
+   * Makes the records due that expired before a reset of log time. A lowered element moves only
+   * towards the root, among those that were already visited.
+   */
+  private void lowerDueTimes(long elementIndex, long maxMillis) {
     if (elementIndex >= elementCount || getMillis(elementIndex) > maxMillis) {
       return;
     }
-    if (getMillis(elementIndex) > timeMillis) {
+    if (getMillis(elementIndex) > time.millis()) {
       findRecords(elementIndex);
-      long dueMillis = timeMillis;
-      for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
-        dueMillis = Math.max(dueMillis, Records.getExpiryMillis(matches.values[matchIndex]));
+      if (Arrays.stream(matches.values, 0, matches.size).anyMatch(this::hasReachedExpiry)) {
+        placeElement(elementIndex, time.millis(), getLocator(elementIndex));
       }
-      placeElement(elementIndex, dueMillis, getLocator(elementIndex));
     }
-    lowerDueTimes(2 * elementIndex + 1, timeMillis, maxMillis);
-    lowerDueTimes(2 * elementIndex + 2, timeMillis, maxMillis);
+    lowerDueTimes(2 * elementIndex + 1, maxMillis);
+    lowerDueTimes(2 * elementIndex + 2, maxMillis);
   }
 
   /** Drops a bounded number of stale elements, and returns whether another call may drop more. */
@@ -95,15 +101,22 @@ final class ExpiryQueue {
     return elementCount < startCount;
   }
 
-  /** Removes the earliest element, and adds the due times of its records to {@code records}. */
-  void takeFirstElement(Map<Key, Long> records) {
-    findRecords(0);
-    for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
-      RecordChecksums.verifyHeader(matches.values[matchIndex]);
-      records.putIfAbsent(
-          Key.wrapEncoded(Records.copyEncodedKey(matches.values[matchIndex])), getMillis(0));
+  /** Removes up to {@code maxCount} elements that are due by {@code timeMillis}. */
+  List<DueRecord> takeDueRecords(long timeMillis, int maxCount) {
+    // One commit can write a key twice, or two keys that the index does not tell apart.
+    Set<DueRecord> records = new LinkedHashSet<>();
+    for (int count = 0; count < maxCount && hasDueElement(timeMillis); count++) {
+      findRecords(0);
+      for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
+        long record = matches.values[matchIndex];
+        RecordChecksums.verifyHeader(record);
+        Key key = Key.wrapEncoded(Records.copyEncodedKey(record));
+        records.add(
+            new DueRecord(key, Records.getVersion(record), Records.getExpiryMillis(record)));
+      }
+      removeElement(0);
     }
-    removeElement(0);
+    return List.copyOf(records);
   }
 
   /** Returns a lower bound of the queued due times. Drops a bounded number of stale elements. */
@@ -118,11 +131,11 @@ final class ExpiryQueue {
     return elementCount == 0 ? Long.MAX_VALUE : getMillis(0);
   }
 
-  boolean hasDueElement(long nowMillis) {
-    return elementCount > 0 && getMillis(0) <= nowMillis;
+  boolean hasDueElement(long timeMillis) {
+    return elementCount > 0 && getMillis(0) <= timeMillis;
   }
 
-  void addElement(long expiryMillis, KeySlice key, long version) {
+  private void addElement(long expiryMillis, KeySlice key, long version) {
     if (elementCount == (long) pages.size << PAGE_BITS) {
       pages.add(allocator.allocateBlock(PAGE_BYTES));
     }
@@ -149,18 +162,21 @@ final class ExpiryQueue {
   private void findRecords(long elementIndex) {
     long locator = getLocator(elementIndex);
     matches.size = 0;
-    index.collectExpiringRecords(locator, getMillis(elementIndex), matches);
-    if (getMillis(elementIndex) <= minDueMillis) {
-      return;
-    }
+    long dueMillis = getMillis(elementIndex);
+    index.collectExpiringRecords(locator, matches);
     int matchCount = 0;
     for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
       long record = matches.values[matchIndex];
-      if (hashVersion(Records.getVersion(record)) == (locator & VERSION_HASH_MASK)) {
+      if (hashVersion(Records.getVersion(record)) == (locator & VERSION_HASH_MASK)
+          && (Records.getExpiryMillis(record) <= dueMillis || hasReachedExpiry(record))) {
         matches.values[matchCount++] = record;
       }
     }
     matches.size = matchCount;
+  }
+
+  private boolean hasReachedExpiry(long record) {
+    return time.hasReached(Records.getVersion(record), Records.getExpiryMillis(record));
   }
 
   private void removeElement(long elementIndex) {

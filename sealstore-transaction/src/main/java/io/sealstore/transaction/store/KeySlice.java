@@ -2,6 +2,7 @@ package io.sealstore.transaction.store;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.KeyHashes;
+import io.sealstore.transaction.format.MutationSink;
 import java.util.Arrays;
 
 /**
@@ -72,6 +73,10 @@ final class KeySlice {
   KeySlice wrapRecord(long record) {
     byte[] key = Records.copyEncodedKey(record);
     return wrapEncoded(key, key.length);
+  }
+
+  Key copyKey() {
+    return MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
   }
 
   boolean hasSortKey() {

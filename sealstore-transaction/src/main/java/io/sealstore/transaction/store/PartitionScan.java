@@ -11,10 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One page of a scan of a range of a partition at a snapshot. */
 final class PartitionScan {
-  private final UndoLog undoLog;
+  private final SnapshotView view;
   private final ReadCost cost;
   private final long endStepCount;
-  private final long snapshot;
   private final KeySlice from;
   private final @Nullable KeySlice to;
   private final boolean isReverse;
@@ -26,11 +25,10 @@ final class PartitionScan {
   private byte[] lastSortKey = KeySlice.NO_BYTES;
 
   PartitionScan(
-      RecordStore store, long snapshot, Key partition, SortKeyRange range, boolean isReverse) {
-    this.undoLog = store.getUndoLog();
-    this.cost = store.getReadCost();
+      SnapshotView view, ReadCost cost, Key partition, SortKeyRange range, boolean isReverse) {
+    this.view = view;
+    this.cost = cost;
     this.endStepCount = cost.getStepCount() + ReadCost.PAGE_STEP_COUNT;
-    this.snapshot = snapshot;
     this.from = KeySlice.ofBound(partition, range.from());
     this.to = range.to().length == 0 ? null : KeySlice.ofBound(partition, range.to());
     this.isReverse = isReverse;
@@ -48,7 +46,8 @@ final class PartitionScan {
     if (root != NULL) {
       index
           .getOrderedIndex()
-          .visitRecords(root, isReverse ? to : from, isReverse, snapshot, this::visitRecord);
+          .visitRecords(
+              root, isReverse ? to : from, isReverse, view.getSnapshot(), this::visitRecord);
     }
     if (isReverse && firstRecord != NULL && !hasMore) {
       visitRecord(firstRecord);
@@ -66,17 +65,17 @@ final class PartitionScan {
     if (to != null && to.compareSortKey(record) <= 0) {
       return isReverse;
     }
-    long version = undoLog.findVersion(record, visitedKey, snapshot);
-    if (version == NULL) {
+    long version = view.findLastWrite(record, visitedKey);
+    if ((remainingRowCount == 0 || remainingBytes <= 0) && view.isPresent(version, visitedKey)) {
+      hasMore = true;
+      return false;
+    }
+    if (!view.observeWrite(version, visitedKey)) {
       if (cost.getStepCount() >= endStepCount) {
         hasMore = true;
         lastSortKey = Records.copySortKey(record);
       }
       return !hasMore;
-    }
-    if (remainingRowCount == 0 || remainingBytes <= 0) {
-      hasMore = true;
-      return false;
     }
     byte[] sortKey = Records.copySortKey(record);
     byte[] value = RecordChecksums.copyValue(version);

@@ -5,15 +5,15 @@ import io.sealstore.protocol.KeyHashes;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks, a page at a time, that no record of a read set has changed since a snapshot. It needs
- * only the newest version of each record, so its cost follows the size of the reads and not the
- * number of writes since. A version never decreases, so a success holds for the time of the first
- * page.
+ * Checks, a page at a time, that no record of a read set has been written or has expired since a
+ * snapshot. Its cost follows the size of the reads and not the number of writes since. A change is
+ * never undone, so a success holds for the snapshot of the first page.
  */
 public final class ReadSetCheck {
   private static final Outcome UNCHANGED = new Outcome(Verdict.COMMITTED, 0, 0);
@@ -21,8 +21,7 @@ public final class ReadSetCheck {
 
   private final long snapshot;
   private final ReadSet reads;
-  private final boolean tracksExpiry;
-  private final FirstExpiringRecord firstExpiring = new FirstExpiringRecord();
+  private final LongList candidates = new LongList();
   private int keyIndex;
   private int rangeIndex;
 
@@ -32,38 +31,32 @@ public final class ReadSetCheck {
   private @Nullable Outcome outcome;
 
   public ReadSetCheck(long snapshot, ReadSet reads) {
-    this(snapshot, reads, /* tracksExpiry= */ false);
-  }
-
-  public ReadSetCheck(long snapshot, ReadSet reads, boolean tracksExpiry) {
     this.snapshot = snapshot;
     this.reads = reads;
-    this.tracksExpiry = tracksExpiry;
-  }
-
-  /** With {@code tracksExpiry}, returns the checked live record that expires first, if any. */
-  public @Nullable Key getFirstExpiringKey() {
-    return firstExpiring.getKey();
   }
 
   /**
    * Continues for {@link ReadCost#PAGE_STEP_COUNT} steps. The snapshot must be readable, because a
-   * purged tombstone would hide a delete.
+   * freed tombstone would hide a delete.
    *
+   * @param appliedSnapshot includes every write of {@code store}
    * @return {@code COMMITTED} if nothing has changed, a {@code CONFLICT}, or null if unfinished
    */
-  public @Nullable Outcome checkNextPage(RecordStore store) {
+  public @Nullable Outcome checkNextPage(RecordStore store, long appliedSnapshot) {
     store.prepareRead(snapshot);
+    if (store.getLogTime().hasReached(snapshot, reads.getValidUntilMillis())) {
+      return Outcome.ofExpiry(appliedSnapshot);
+    }
+    SnapshotView view = store.openView(appliedSnapshot, Validity.NO_PIN);
     ReadCost cost = store.getReadCost();
     long endStepCount = cost.getStepCount() + ReadCost.PAGE_STEP_COUNT;
     while (outcome == null && cost.getStepCount() < endStepCount) {
       cost.addSteps(LOOKUP_STEP_COUNT);
       if (keyIndex < reads.keyHashes().length) {
         long hash = reads.keyHashes()[keyIndex++];
-        checkVersion(store.getIndex().findVersionAbove(hash, snapshot), hash);
-        trackKey(store.getIndex(), hash);
+        checkKey(store.getIndex(), view, hash, hash);
       } else if (rangeIndex < reads.ranges().size()) {
-        checkRange(store, reads.ranges().get(rangeIndex), endStepCount);
+        checkRange(store, view, reads.ranges().get(rangeIndex), endStepCount);
         rangeIndex += resumeSortKey == null ? 1 : 0;
       } else {
         outcome = UNCHANGED;
@@ -72,14 +65,13 @@ public final class ReadSetCheck {
     return outcome;
   }
 
-  private void checkRange(RecordStore store, RangeRead read, long endStepCount) {
+  private void checkRange(RecordStore store, SnapshotView view, RangeRead read, long endStepCount) {
     RecordIndex index = store.getIndex();
     byte[] fromSortKey = resumeSortKey != null ? resumeSortKey : read.range().from();
     resumeSortKey = null;
     if (fromSortKey.length == 0) {
       long hash = KeyHashes.hashKey(read.partitionHash(), KeySlice.NO_BYTES, 0, 0);
-      checkVersion(index.findVersionAbove(hash, snapshot), read.partitionHash());
-      trackKey(index, hash);
+      checkKey(index, view, hash, read.partitionHash());
     }
     List<Key> partitions = index.listPartitions(read.partitionHash());
     if (partitions.size() > 1) {
@@ -108,30 +100,29 @@ public final class ReadSetCheck {
                   return false;
                 }
                 cost.addSteps(1);
-                checkVersion(Records.getVersion(record), read.partitionHash());
-                trackRecord(record);
+                if (Records.mayHaveChanged(record, snapshot)) {
+                  checkRecord(view, record, read.partitionHash());
+                }
                 return outcome == null;
               });
     }
   }
 
-  private void trackKey(RecordIndex index, long hash) {
-    Key key = tracksExpiry ? index.findKey(hash) : null;
-    long record = key == null ? NativeMemory.NULL : index.findRecord(new KeySlice().wrapKey(key));
-    if (record != NativeMemory.NULL) {
-      trackRecord(record);
+  private void checkKey(RecordIndex index, SnapshotView view, long keyHash, long causeHash) {
+    candidates.size = 0;
+    index.collectChangeCandidates(keyHash, snapshot, candidates);
+    for (int candidateIndex = 0; candidateIndex < candidates.size; candidateIndex++) {
+      checkRecord(view, candidates.values[candidateIndex], causeHash);
     }
   }
 
-  private void trackRecord(long record) {
-    if (tracksExpiry) {
-      firstExpiring.trackRecord(record);
-    }
-  }
-
-  private void checkVersion(long version, long causeHash) {
-    if (version > snapshot) {
-      outcome = new Outcome(Verdict.CONFLICT, version, causeHash);
+  private void checkRecord(SnapshotView view, long record, long causeHash) {
+    long change = view.findChange(record, new KeySlice().wrapRecord(record), snapshot);
+    if (change != NativeMemory.NULL) {
+      outcome =
+          Records.getVersion(change) > snapshot
+              ? new Outcome(Verdict.CONFLICT, Records.getVersion(change), causeHash)
+              : Outcome.ofExpiry(view.getSnapshot());
     }
   }
 }

@@ -1,9 +1,8 @@
 package io.sealstore.transaction.store;
 
-import static io.sealstore.transaction.store.NativeMemory.NULL;
-
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Validity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,8 +28,9 @@ public final class RecordCursor {
 
   private final RecordStore store;
   private final long lastHash;
-  private final long snapshot;
+  private final SnapshotView view;
   private final @Nullable Key table;
+  private final boolean includesExpired;
   private final LongList blocks = new LongList();
   private final KeySlice visitedKey = new KeySlice();
   private byte[] buffer = KeySlice.NO_BYTES;
@@ -48,10 +48,12 @@ public final class RecordCursor {
       BucketRange buckets,
       long snapshot,
       @Nullable Key table,
+      boolean includesExpired,
       byte[] resumeToken) {
     this.store = store;
-    this.snapshot = snapshot;
+    this.view = store.openView(snapshot, Validity.NO_PIN);
     this.table = table;
+    this.includesExpired = includesExpired;
     this.nextHash = BucketRange.getFirstHash(buckets.from());
     this.lastHash = BucketRange.getFirstHash(buckets.to()) - 1;
     this.isFinished = buckets.from() == buckets.to();
@@ -67,7 +69,7 @@ public final class RecordCursor {
    * @return whether records may remain
    */
   public boolean visitRecords(int maxVisitCount, RecordVisitor visitor) {
-    store.prepareRead(snapshot);
+    store.prepareRead(view.getSnapshot());
     remainingVisitCount = maxVisitCount;
     while (!isFinished && remainingVisitCount > 0) {
       if (!skipBucketsWithoutTable()) {
@@ -181,7 +183,7 @@ public final class RecordCursor {
                 RecordIndex.getRoot(head.block()),
                 start,
                 /* isReverse= */ false,
-                snapshot,
+                view.getSnapshot(),
                 record ->
                     (start != null && start.compareSortKey(record) >= 0)
                         || visitRecord(record, bucket, visitor));
@@ -190,10 +192,10 @@ public final class RecordCursor {
   /** Returns whether to continue, and otherwise saves the position. */
   private boolean visitRecord(long record, int bucket, RecordVisitor visitor) {
     long startStepCount = store.getReadCost().getStepCount();
-    long version = store.getUndoLog().findVersion(record, visitedKey.wrapRecord(record), snapshot);
+    long version = view.findLastWrite(record, visitedKey.wrapRecord(record));
     remainingVisitCount -= (int) (store.getReadCost().getStepCount() - startStepCount);
     boolean shouldContinue = remainingVisitCount > 0;
-    if (version != NULL) {
+    if (includesExpired ? SnapshotView.isPut(version) : view.isPresent(version, visitedKey)) {
       int keySize = Records.getEncodedKeySize(record);
       int valueSize = Records.getValueSize(version);
       if (buffer.length < keySize + valueSize) {

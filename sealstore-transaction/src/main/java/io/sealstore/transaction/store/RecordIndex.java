@@ -29,7 +29,7 @@ final class RecordIndex {
   private final HashIndex hashIndex;
   private final OrderedIndex orderedIndex;
   private final TableBuckets tableBuckets = new TableBuckets();
-  private final KeySlice purgedKey = new KeySlice();
+  private final KeySlice freedKey = new KeySlice();
   private final LongList addresses = new LongList();
 
   /**
@@ -160,27 +160,24 @@ final class RecordIndex {
   }
 
   /**
-   * Returns the highest version of the records and tombstones whose key has {@code keyHash}, if it
-   * is above {@code snapshot}, and otherwise 0.
+   * Adds the records and tombstones whose key has {@code keyHash}, and which may have changed since
+   * {@code snapshot}.
    */
-  long findVersionAbove(long keyHash, long snapshot) {
-    long partitionSlot =
-        hashIndex.findFirstSlot(KeyHashes.recoverPartitionHash(keyHash) & ~SORT_KEY_BIT);
-    return Math.max(
-        findVersionAbove(hashIndex.findFirstSlot(keyHash | SORT_KEY_BIT), keyHash, snapshot),
-        findVersionAbove(partitionSlot, keyHash, snapshot));
+  void collectChangeCandidates(long keyHash, long snapshot, LongList records) {
+    collectChangeCandidates(keyHash | SORT_KEY_BIT, keyHash, snapshot, records);
+    collectChangeCandidates(
+        KeyHashes.recoverPartitionHash(keyHash) & ~SORT_KEY_BIT, keyHash, snapshot, records);
   }
 
-  private static long findVersionAbove(long firstSlot, long keyHash, long snapshot) {
-    long highestVersion = 0;
-    for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
-      RecordChecksums.verifyHeader(getBlock(slot));
-      long version = Records.getVersion(getBlock(slot));
-      if (version > snapshot && copyKey(getBlock(slot)).getHash() == keyHash) {
-        highestVersion = Math.max(highestVersion, version);
+  private void collectChangeCandidates(
+      long locator, long keyHash, long snapshot, LongList records) {
+    for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
+      long block = getBlock(slot);
+      RecordChecksums.verifyHeader(block);
+      if (Records.mayHaveChanged(block, snapshot) && copyKey(block).getHash() == keyHash) {
+        records.add(block);
       }
     }
-    return highestVersion;
   }
 
   /** Returns a key of each partition that has sort keys and {@code partitionHash}. */
@@ -240,13 +237,13 @@ final class RecordIndex {
   }
 
   /** Removes and frees one tombstone at {@code locator} that is not newer than {@code horizon}. */
-  void purgeTombstone(long locator, long horizon) {
+  void freeTombstone(long locator, long horizon) {
     for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
       long record = getBlock(slot);
       if (Records.isTombstone(record) && Records.getVersion(record) <= horizon) {
         hashIndex.removeSlot(locator, slot);
         if (hasSortKey(locator)) {
-          removeFromPartition(purgedKey.wrapRecord(record));
+          removeFromPartition(freedKey.wrapRecord(record));
         }
         freeBlock(record);
         return;
@@ -254,13 +251,11 @@ final class RecordIndex {
     }
   }
 
-  /**
-   * Adds the live records that {@code locator} may stand for and that expire by {@code dueMillis}.
-   */
-  void collectExpiringRecords(long locator, long dueMillis, LongList records) {
+  /** Adds the records with an expiry time that {@code locator} may stand for. */
+  void collectExpiringRecords(long locator, LongList records) {
     for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
       long record = getBlock(slot);
-      if (Records.hasExpired(record, dueMillis)) {
+      if (Records.hasExpiry(record) && !Records.isTombstone(record)) {
         records.add(record);
       }
     }

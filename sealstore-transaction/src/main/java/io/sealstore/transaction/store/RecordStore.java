@@ -5,13 +5,13 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.SortKeyRange;
-import io.sealstore.protocol.transaction.TableExpiry;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.RecordWriter.Operation;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * record in place and moves the old version to a bounded undo log. Every snapshot at or above the
  * {@linkplain #getHorizon horizon} is readable, and a read below it throws. A read of a record that
  * has changed in memory throws {@link CorruptRecordException}.
+ *
+ * <p>A record is absent at the snapshots whose log time has reached its expiry time. It stays
+ * stored, and so in digests, totals and checkpoints, until the log removes it (rule 13).
  *
  * <p>A write takes a key's prefix, its sort key and a value as parts of an array, which must not
  * change until {@link #flushWrites} or a read. The positions of puts and deletes must not decrease,
@@ -30,6 +33,9 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   private static final long LATEST_SNAPSHOT = Long.MAX_VALUE;
 
+  /** About 17 minutes of a log time that changes every millisecond. */
+  private static final long MAX_TIME_HISTORY_BYTES = 64 << 20;
+
   private final PagePool pool;
   private final SlabAllocator recordAllocator;
   private final SlabAllocator indexAllocator;
@@ -37,7 +43,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals = new RecordTotals();
-  private final TableExpiryQueues expiries;
+  private final ExpiryQueue expiries;
+  private final LogTimeHistory timeHistory = new LogTimeHistory();
   private final RecordWriter writer;
   private final ReadCost readCost = new ReadCost();
   private final KeySlice readKey = new KeySlice();
@@ -52,7 +59,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     index = new RecordIndex(recordAllocator, indexAllocator, settings);
     compactor = new Compactor(recordAllocator, index);
     undoLog = new UndoLog(new SlabAllocator(pool), index, readCost, settings.maxUndoBytes());
-    expiries = new TableExpiryQueues(indexAllocator, index);
+    expiries = new ExpiryQueue(indexAllocator, index);
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
   }
 
@@ -80,7 +87,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     checkOpen();
     boolean isDelete = valueSize < 0;
     writer.addWrite(
-        isDelete ? Operation.DELETE : Operation.PUT,
+        switch (valueSize) {
+          case DELETE -> Operation.DELETE;
+          case EXPIRE -> Operation.PURGE;
+          default -> Operation.PUT;
+        },
         bytes,
         prefixOffset,
         sortKeyOffset,
@@ -89,6 +100,21 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         isDelete ? 0 : valueSize,
         expiryMillis,
         position);
+  }
+
+  @Override
+  public void setLogTime(long position, LogTime time) {
+    flushWrites();
+    timeHistory.addChange(position, time);
+    expiries.setLogTime(time);
+    if (timeHistory.getSizeBytes() > MAX_TIME_HISTORY_BYTES) {
+      discardSnapshotsBelow(timeHistory.proposeHorizon());
+    }
+  }
+
+  /** Returns the log time of the newest snapshot. */
+  public LogTime getLogTime() {
+    return timeHistory.getLatestTime();
   }
 
   /**
@@ -144,6 +170,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   public void discardSnapshotsBelow(long snapshot) {
     flushWrites();
     undoLog.raiseHorizon(snapshot);
+    timeHistory.discardChangesBelow(undoLog.getHorizon());
   }
 
   /** Bounds the overwritten versions further than {@link StoreSettings#maxUndoBytes} does. */
@@ -191,31 +218,21 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return index.findKey(hash);
   }
 
-  /** Returns the value of {@code key} at {@code snapshot}, or {@link VersionedValue#ABSENT}. */
+  /**
+   * Starts a read at {@code snapshot}. The records that the pin {@code pinId} keeps present do not
+   * limit its validity.
+   */
+  public SnapshotView openView(long snapshot, long pinId) {
+    prepareRead(snapshot);
+    return new SnapshotView(this, snapshot, pinId);
+  }
+
+  /** As {@link SnapshotView#getValue}, for a caller that commits nothing. */
   public VersionedValue getValue(Key key, long snapshot) {
-    return getValue(key, snapshot, Limits.MAX_VALUE_BYTES);
+    return openView(snapshot, Validity.NO_PIN).getValue(key, Limits.MAX_VALUE_BYTES);
   }
 
-  /**
-   * As the other overload, but a value above {@code maxBytes} is {@link VersionedValue#OMITTED}.
-   */
-  public VersionedValue getValue(Key key, long snapshot, int maxBytes) {
-    long version = findVersion(key, snapshot);
-    if (version == NULL) {
-      return VersionedValue.ABSENT;
-    }
-    return Records.getValueSize(version) > maxBytes
-        ? VersionedValue.OMITTED
-        : new VersionedValue(
-            Records.getVersion(version),
-            RecordChecksums.copyValue(version),
-            Records.getExpiryMillis(version));
-  }
-
-  /**
-   * Returns up to {@code limit} rows of the partition of the key {@code partition}. The row that
-   * reaches {@code maxBytes} or {@link ReadCost#PAGE_STEP_COUNT} is the last.
-   */
+  /** As {@link SnapshotView#scanPartition}, for a caller that commits nothing. */
   public ScanResult scanPartition(
       Key partition,
       SortKeyRange range,
@@ -223,24 +240,35 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       long snapshot,
       int limit,
       int maxBytes) {
-    prepareRead(snapshot);
-    return new PartitionScan(this, snapshot, partition, range, isReverse)
-        .collectRows(index, limit, maxBytes);
+    return openView(snapshot, Validity.NO_PIN)
+        .scanPartition(partition, range, isReverse, limit, maxBytes);
   }
 
-  /** Returns a cursor that yields each record as it is when the cursor reaches it. */
+  /**
+   * Returns a cursor that yields each record as it is when the cursor reaches it, unless it has
+   * expired at the present log time.
+   */
   public RecordCursor openCursor(BucketRange buckets) {
-    return new RecordCursor(this, buckets, LATEST_SNAPSHOT, null, KeySlice.NO_BYTES);
+    return openCursor(buckets, /* includesExpired= */ false);
   }
 
-  /** As {@link #openCursor}. Of cursors that overlap, only the latest can match the digest. */
+  private RecordCursor openCursor(BucketRange buckets, boolean includesExpired) {
+    return new RecordCursor(
+        this, buckets, LATEST_SNAPSHOT, null, includesExpired, KeySlice.NO_BYTES);
+  }
+
+  /**
+   * As {@link #openCursor}, but with the records that await their purge. Of cursors that overlap,
+   * only the latest can match the digest.
+   */
   public VerifyingCursor openVerifyingCursor(BucketRange buckets) {
     flushWrites();
     long digest = 0;
     for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
       digest += totals.getBucketDigest(bucket);
     }
-    var cursor = new VerifyingCursor(openCursor(buckets), buckets, digest);
+    var cursor =
+        new VerifyingCursor(openCursor(buckets, /* includesExpired= */ true), buckets, digest);
     totals.addCursor(cursor);
     return cursor;
   }
@@ -253,7 +281,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    */
   public RecordCursor openTableCursor(
       BucketRange buckets, Key table, long snapshot, byte[] resumeToken) {
-    return new RecordCursor(this, buckets, snapshot, table, resumeToken);
+    return new RecordCursor(
+        this, buckets, snapshot, table, /* includesExpired= */ false, resumeToken);
   }
 
   /** Returns the counter of the work of all reads. */
@@ -261,72 +290,51 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return readCost;
   }
 
-  /**
-   * A record's <i>due time</i> is its expiry time, or the {@code minDueMillis} at its write if that
-   * is later. Otherwise a table would always have overdue records while clients write past times.
-   * No time stays raised above {@code passedMillis}, even if the clocks were set back.
-   */
-  public void setMinDueMillis(long minDueMillis, long passedMillis) {
+  /** Returns a lower bound of the times at which {@link #takeDueRecords} returns a record. */
+  public long findDueMillis() {
     flushWrites();
-    expiries.setMinDueMillis(minDueMillis, passedMillis);
+    return expiries.findEarliestMillis();
   }
 
-  /** Returns lower bounds of the times that {@link #takeExpiredRecords} can return. */
-  public List<TableExpiry> findEarliestExpiries() {
+  /** Returns whether {@link #takeDueRecords} has anything to examine. */
+  public boolean hasDueRecords(long timeMillis) {
     flushWrites();
-    return expiries.findEarliestExpiries();
-  }
-
-  /** Returns whether {@link #takeExpiredRecords} has anything to examine. */
-  public boolean hasDueExpiry(long nowMillis) {
-    flushWrites();
-    return expiries.hasDueElement(nowMillis);
+    return expiries.hasDueElement(timeMillis);
   }
 
   /**
-   * Returns about {@code maxCount} or fewer live records that are due by {@code nowMillis}, with
-   * their due times. They stay readable. No later call returns them before {@link #requeueExpiry}.
+   * Returns about {@code maxCount} or fewer stored records that are {@linkplain ExpiryQueue due} by
+   * {@code timeMillis}. The caller must have them purged, because they leave the queue.
    */
-  public Map<Key, Long> takeExpiredRecords(long nowMillis, int maxCount) {
+  public List<DueRecord> takeDueRecords(long timeMillis, int maxCount) {
     flushWrites();
-    return expiries.takeDueRecords(nowMillis, maxCount);
+    return expiries.takeDueRecords(timeMillis, maxCount);
   }
 
-  /**
-   * Undoes {@link #takeExpiredRecords} for {@code key}, if it still expires by {@code dueMillis}.
-   */
-  public void requeueExpiry(Key key, long dueMillis) {
+  /** Returns whether {@code dueRecord} has been neither removed nor overwritten. */
+  public boolean isStored(DueRecord dueRecord) {
     flushWrites();
-    long record = index.findRecord(readKey.wrapKey(key));
-    if (record != NULL && Records.hasExpired(record, dueMillis)) {
-      expiries.requeueRecord(readKey, record, dueMillis);
-    }
+    long record = index.findRecord(readKey.wrapKey(dueRecord.key()));
+    return record != NULL && Records.getVersion(record) == dueRecord.version();
   }
 
-  /** Returns whether {@code key} is a live record that expires by {@code timeMillis}. */
-  public boolean hasExpired(Key key, long timeMillis) {
-    flushWrites();
-    long record = index.findRecord(readKey.wrapKey(key));
-    return record != NULL && Records.hasExpired(record, timeMillis);
-  }
-
-  /** Returns the number of live records with an expiry time, without the buffered writes. */
+  /** Returns the number of stored records with an expiry time, without the buffered writes. */
   public long getExpiringRecordCount() {
     return expiries.getRecordCount();
   }
 
-  /** Returns a digest of the keys, versions and values of the live records. */
+  /** Returns a digest of the keys, versions and values of the stored records. */
   public long getDigest() {
     flushWrites();
     return totals.getDigest();
   }
 
-  /** Returns the number of live records, without the buffered writes. */
+  /** Returns the number of stored records, without the buffered writes. */
   public long getRecordCount() {
     return totals.getRecordCount();
   }
 
-  /** Returns the size of the live records' keys and values, without the buffered writes. */
+  /** Returns the size of the stored records' keys and values, without the buffered writes. */
   public long getDataBytes() {
     return totals.getDataBytes();
   }
@@ -384,17 +392,13 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     }
   }
 
-  long findVersion(Key key, long snapshot) {
-    long version = findLastWrite(key, snapshot);
-    return version == NULL || Records.isTombstone(version) ? NULL : version;
+  LogTimeHistory getTimeHistory() {
+    return timeHistory;
   }
 
-  /** As {@link #findVersion}, but returns a tombstone too. */
-  long findLastWrite(Key key, long snapshot) {
-    prepareRead(snapshot);
-    readCost.addSteps(ReadCost.ROW_STEP_COUNT);
-    long record = index.findRecordForRead(readKey.wrapKey(key));
-    return record == NULL ? NULL : undoLog.findLastWrite(record, readKey, snapshot);
+  /** Returns a view of {@code key} that is valid until the next point read. */
+  KeySlice wrapReadKey(Key key) {
+    return readKey.wrapKey(key);
   }
 
   private void checkOpen() {

@@ -17,6 +17,8 @@ final class RecordWriter {
   enum Operation {
     PUT,
     DELETE,
+    /** A delete of an expired record, which is never a fence. */
+    PURGE,
     /** A put that does not save the overwritten version. */
     RESTORE
   }
@@ -36,7 +38,7 @@ final class RecordWriter {
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals;
-  private final TableExpiryQueues expiries;
+  private final ExpiryQueue expiries;
   private final Write[] writes = new Write[BATCH_SIZE];
 
   /** One per buffered write. */
@@ -52,7 +54,7 @@ final class RecordWriter {
       RecordIndex index,
       UndoLog undoLog,
       RecordTotals totals,
-      TableExpiryQueues expiries) {
+      ExpiryQueue expiries) {
     this.expiries = expiries;
     this.allocator = allocator;
     this.index = index;
@@ -116,7 +118,7 @@ final class RecordWriter {
     for (int writeIndex = 0; writeIndex < locators.size; writeIndex++) {
       Write write = writes[writeIndex];
       long record = index.findPrefetchedRecord(write.key, writeIndex);
-      if (write.operation == Operation.DELETE) {
+      if (write.operation == Operation.DELETE || write.operation == Operation.PURGE) {
         applyDelete(write, record);
       } else {
         applyPut(write, record);
@@ -133,10 +135,11 @@ final class RecordWriter {
   }
 
   private void applyDelete(Write write, long record) {
-    if (record != NULL && !Records.isTombstone(record)) {
-      writeTombstone(write, record);
-    } else if (Key.isInSystemTable(write.key.bytes, write.key.prefixOffset)) {
-      // Rule 9: a key fence deletes an absent record, and needs a tombstone nevertheless.
+    boolean isStored = record != NULL && !Records.isTombstone(record);
+    if ((!isStored || Records.hasExpiry(record))
+        && write.operation == Operation.DELETE
+        && Key.isInSystemTable(write.key.bytes, write.key.prefixOffset)) {
+      // Rule 9: a key fence deletes an absent or expired record, and is a change nevertheless.
       write.expiryMillis = NO_EXPIRY;
       applyPut(write, record);
       undoLog.enforceSizeBound();
@@ -145,6 +148,8 @@ final class RecordWriter {
       if (record == NULL) {
         undoLog.addTombstoneBytes(SlabAllocator.roundUpSize(Records.getSizeBytes(emptyRecord)));
       }
+    } else if (isStored) {
+      writeTombstone(write, record);
     }
   }
 

@@ -105,9 +105,9 @@ final class Records {
         : Mutation.NO_EXPIRY;
   }
 
-  /** Returns false for a tombstone. */
-  static boolean hasExpired(long record, long timeMillis) {
-    return !isTombstone(record) && hasExpiry(record) && getExpiryMillis(record) <= timeMillis;
+  /** Returns false if the newest version {@code record} reads the same from {@code snapshot} on. */
+  static boolean mayHaveChanged(long record, long snapshot) {
+    return getVersion(record) > snapshot || hasExpiry(record);
   }
 
   /** Follows a write of the header, which clears the expiry time. The block must have room. */

@@ -15,7 +15,7 @@ import java.util.SplittableRandom;
  * snapshot. Those are all still here, so a stale reference is never followed and needs no check.
  *
  * <p>Versions fill a segment from its start. The locators of the tombstones that were written
- * meanwhile fill it from its end, and those tombstones are purged with the segment.
+ * meanwhile fill it from its end, and those tombstones are freed with the segment.
  *
  * <p>The versions of a key form a skip list. One in 16 has a random height of 1 or more, and in
  * place of a key it holds a jump to the latest earlier version that is at least as high. A search
@@ -42,7 +42,7 @@ final class UndoLog {
   private static final int PENDING_JUMP_COUNT = 32;
 
   private static final int SEGMENT_STEP_COUNT = 64;
-  private static final int PURGE_STEP_COUNT = 16;
+  private static final int TOMBSTONE_STEP_COUNT = 16;
 
   // The offsets of the fields of a jump in a version.
   private static final int JUMP_POSITION = Records.HEADER_BYTES;
@@ -57,7 +57,7 @@ final class UndoLog {
   private final int segmentBytes;
   private final int offsetBits;
   private final Segment[] segments;
-  private final LongList purgedLocators = new LongList();
+  private final LongList freedLocators = new LongList();
 
   /** The versions whose jump is valid but may be too short, and where each was overwritten. */
   private final LongList pendingVersions = new LongList();
@@ -121,16 +121,15 @@ final class UndoLog {
     return segmentCount > 0 && segments[oldestIndex].lastPosition <= snapshot;
   }
 
-  /**
-   * Returns the version of {@code record} at {@code snapshot}, or {@code NULL} if it is absent. It
-   * verifies each header that it follows against {@code key}.
-   */
-  long findVersion(long record, KeySlice key, long snapshot) {
-    long version = findLastWrite(record, key, snapshot);
-    return version == NULL || Records.isTombstone(version) ? NULL : version;
+  /** Returns the version that {@code tombstone}, which is above the horizon, has replaced. */
+  long getPredecessor(long tombstone) {
+    return getAddress(Records.getUndoReference(tombstone));
   }
 
-  /** As {@link #findVersion}, but returns a tombstone too. */
+  /**
+   * Returns the put or tombstone of {@code record} at {@code snapshot}, or {@code NULL}. It
+   * verifies each header that it follows against {@code key}.
+   */
   long findLastWrite(long record, KeySlice key, long snapshot) {
     long version = record;
     RecordChecksums.verifyHeader(version, key);
@@ -190,14 +189,14 @@ final class UndoLog {
     return newestIndex << offsetBits | offset >>> ALIGNMENT_BITS;
   }
 
-  /** Schedules the purge of the tombstone that replaced the last saved version. */
+  /** Schedules the removal of the tombstone that replaced the last saved version. */
   void addTombstone(long locator) {
     Segment segment = segments[newestIndex];
     segment.locatorsStart -= Long.BYTES;
     NativeMemory.setLong(segment.address + segment.locatorsStart, locator);
   }
 
-  /** Counts the last tombstone, which has replaced no record, toward the size until its purge. */
+  /** Counts the last tombstone, which has replaced no record, toward the size until it is freed. */
   void addTombstoneBytes(long blockBytes) {
     segments[newestIndex].tombstoneBytes += blockBytes;
     tombstoneBytes += blockBytes;
@@ -234,7 +233,7 @@ final class UndoLog {
       }
       discardOldestSegment();
       maxBytes = Math.max(limitBytes, sizeBytes);
-      stepCount += SEGMENT_STEP_COUNT + purgedLocators.size * PURGE_STEP_COUNT;
+      stepCount += SEGMENT_STEP_COUNT + freedLocators.size * TOMBSTONE_STEP_COUNT;
     }
     return false;
   }
@@ -327,13 +326,13 @@ final class UndoLog {
   private void discardOldestSegment() {
     Segment segment = segments[oldestIndex];
     horizon = Math.max(horizon, segment.lastPosition);
-    purgedLocators.size = 0;
+    freedLocators.size = 0;
     for (int offset = segment.locatorsStart; offset < segment.sizeBytes; offset += Long.BYTES) {
-      purgedLocators.add(NativeMemory.getLong(segment.address + offset));
+      freedLocators.add(NativeMemory.getLong(segment.address + offset));
     }
-    index.prefetchRecords(purgedLocators);
-    for (int locatorIndex = 0; locatorIndex < purgedLocators.size; locatorIndex++) {
-      index.purgeTombstone(purgedLocators.values[locatorIndex], horizon);
+    index.prefetchRecords(freedLocators);
+    for (int locatorIndex = 0; locatorIndex < freedLocators.size; locatorIndex++) {
+      index.freeTombstone(freedLocators.values[locatorIndex], horizon);
     }
     allocator.freeBlock(segment.address, segment.sizeBytes);
     sizeBytes -= segment.sizeBytes + segment.tombstoneBytes;

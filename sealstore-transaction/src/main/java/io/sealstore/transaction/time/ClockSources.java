@@ -7,7 +7,6 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,32 +53,6 @@ public record ClockSources(
       }
     }
     return new ClockSources(memberIds, List.copyOf(sourceIds), nodeIds, domainsByNodeId);
-  }
-
-  /** Returns the members among {@code candidateIds}, and one node of each other failure domain. */
-  List<String> selectVoterIds(Collection<String> candidateIds) {
-    Set<String> domains = new HashSet<>();
-    List<String> voterIds = new ArrayList<>();
-    for (String nodeId : nodeIds) {
-      if (candidateIds.contains(nodeId)
-          && (domains.add(getDomain(nodeId)) || memberIds.contains(nodeId))) {
-        voterIds.add(nodeId);
-      }
-    }
-    return voterIds;
-  }
-
-  /** Returns whether {@code nodeId} is no source, and may have the clock of {@code selfId}. */
-  boolean isLocalNonSource(String nodeId, String selfId) {
-    return isLocal(nodeId, selfId) && sourceIds.stream().noneMatch(id -> isLocal(id, selfId));
-  }
-
-  boolean isLocal(String nodeId, String selfId) {
-    return getDomain(nodeId).equals(getDomain(selfId));
-  }
-
-  private String getDomain(String nodeId) {
-    return domainsByNodeId.getOrDefault(nodeId, nodeId);
   }
 
   /** Returns whether the nodes that stand in are a majority of the sources by themselves. */

@@ -27,6 +27,8 @@ import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.Watermark;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
@@ -54,7 +56,6 @@ import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.Replayer;
-import io.sealstore.transaction.time.ClusterClock;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,6 +85,7 @@ class GatewayTest {
       new Replayer(ReplayFormat.DEFAULT, BucketRange.ofShard(0, 1), new Metrics());
 
   private List<String> idsWithoutSnapshot = List.of();
+  private boolean answersBarriers = true;
 
   @BeforeEach
   void startGateway() {
@@ -93,7 +95,18 @@ class GatewayTest {
       startReader(network.startNode(id));
     }
     nodes.add(new Topology.Node("log", List.of(Role.STORAGE), "", 0));
-    ClusterClock.startSource(log);
+    log.addMessageHandler(
+        ConfirmRequest.class,
+        (sender, request) ->
+            sender.send(
+                new Confirm(request.requestId(), new Member("log", 1), log.getWallClockMillis())));
+    log.addMessageHandler(
+        WatermarkRequest.class,
+        (sender, request) -> {
+          if (answersBarriers) {
+            sender.send(new Watermark(request.requestId(), OFFSET));
+          }
+        });
     log.addMessageHandler(GrantRequest.class, (_, request) -> grantRequests.add(request));
     log.addMessageHandler(Write.class, (_, write) -> writes.add(write));
     var context = NodeContext.create(gateway, new Topology("test", 0, 1, 2, nodes));
@@ -313,6 +326,7 @@ class GatewayTest {
 
   @Test
   void refusesReadThatWaitsForBarrierInOutage() {
+    answersBarriers = false;
     var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
     sendRequests(
         new ReadRequest(1, NORMAL, selector, List.of()),
@@ -329,6 +343,7 @@ class GatewayTest {
 
   @Test
   void retainsNoRefusedCommitForItsBarrier() {
+    answersBarriers = false;
     READER_IDS.forEach(id -> gateway.deliverDisconnect(gateway.getPeer(id)));
     READER_IDS.forEach(id -> network.setIsolated(id, true));
     var reference = new WeakReference<>(sendConditionalCommit());
@@ -359,6 +374,7 @@ class GatewayTest {
                           request.requestId(),
                           id,
                           SNAPSHOT,
+                          0,
                           1,
                           1,
                           new VerdictRange(1, 1, 1, 2, new long[0], List.of(), List.of()))));
@@ -373,23 +389,18 @@ class GatewayTest {
   }
 
   private void loseEntry() {
-    log.addMessageHandler(
-        ConfirmRequest.class,
-        (sender, request) ->
-            sender.send(new Confirm(request.requestId(), new Member("log", 1), 0)));
     sendFromLog(new Filled(1, OFFSET));
     runMillis(10);
   }
 
   /** The value of each key is the key itself. */
   private void startReader(Environment reader) {
-    ClusterClock.startSource(reader);
     readersById.put(reader.getSelf().nodeId(), reader);
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
         PollReader.class,
         (sender, _) ->
-            sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, List.of(), false)));
+            sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, 0, Long.MAX_VALUE)));
     reader.addMessageHandler(
         ShardCompare.class,
         (sender, compare) ->

@@ -139,7 +139,7 @@ class ReaderCallsTest {
   private CompareReply compareRange() {
     long requestId = ++requestCount;
     var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, 0, 0);
-    var compare = new ShardCompare(1, 0, new CompareQuery(requestId, selector, List.of()));
+    var compare = new ShardCompare(1, new CompareQuery(requestId, selector, List.of()));
     gateway.schedule(0, () -> calls.startCall(0, requestId, compare, replies::add));
     network.runUntil(() -> replies.size() == requestCount);
     return (CompareReply) replies.getLast();
@@ -165,7 +165,7 @@ class ReaderCallsTest {
     long position = getNowMillis();
     long requestId = ++requestCount;
     var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, position, 0);
-    var read = new ShardRead(1, 0, new ReadRequest(requestId, NORMAL, selector, List.of()));
+    var read = new ShardRead(1, new ReadRequest(requestId, NORMAL, selector, List.of()));
     calls.startCall(
         0,
         requestId,
@@ -204,7 +204,7 @@ class ReaderCallsTest {
           PollReader.class,
           (sender, _) ->
               sender.send(
-                  new ReaderProgress(getSnapshot(), isServing, false, buckets, List.of(), false)));
+                  new ReaderProgress(getSnapshot(), isServing, false, buckets, 0, Long.MAX_VALUE)));
       environment.addMessageHandler(
           ShardCompare.class,
           (sender, compare) ->

@@ -51,7 +51,7 @@ abstract class ReaderFixture {
   }
 
   static ShardRead createRead(SnapshotSelector selector, Key... keys) {
-    return new ShardRead(1, 0, new ReadRequest(1, Priority.NORMAL, selector, List.of(keys)));
+    return new ShardRead(1, new ReadRequest(1, Priority.NORMAL, selector, List.of(keys)));
   }
 
   /** Appends a blind write. Client ids and batch ids count from 1. */

@@ -202,8 +202,8 @@ class ReaderTest extends ReaderFixture {
                 true,
                 false,
                 BucketRange.ofShard(0, 2),
-                List.of(),
-                /* hasSuspendedOverdueChecks= */ false));
+                /* logTimeMillis= */ 0,
+                /* dueMillis= */ Long.MAX_VALUE));
   }
 
   @Test
@@ -251,7 +251,6 @@ class ReaderTest extends ReaderFixture {
   private static ShardScan createScan(Key partition) {
     return new ShardScan(
         1,
-        0,
         new ScanRequest(
             1,
             Priority.NORMAL,
@@ -266,14 +265,6 @@ class ReaderTest extends ReaderFixture {
     return new ShardTableScan(
         1,
         new TableScanRequest(
-            1,
-            Priority.LOW,
-            ofExact(getSnapshotAt(1)),
-            table,
-            shard,
-            2,
-            resumeToken,
-            List.of(),
-            0));
+            1, Priority.LOW, ofExact(getSnapshotAt(1)), table, shard, 2, resumeToken));
   }
 }

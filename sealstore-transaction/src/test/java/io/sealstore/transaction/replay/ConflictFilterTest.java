@@ -208,9 +208,7 @@ class ConflictFilterTest {
 
   /** The claim's attempt takes no time, so its lease lasts 250 ms. */
   private void reserveKey(Key key) {
-    var claim =
-        new Claim(
-            readKeys(key), List.of(OTHER_SEAT), 0, /* isStarving= */ true, /* isExpiry= */ false);
+    var claim = new Claim(readKeys(key), List.of(OTHER_SEAT), 0, /* isStarving= */ true);
     List<ReservationDecision> decisions = new ArrayList<>();
     Environment gateway = network.startNode("gateway");
     gateway.addMessageHandler(ReservationDecision.class, (_, decision) -> decisions.add(decision));

@@ -104,7 +104,7 @@ class ReservationTest {
     decisions.clear();
 
     long[] refusedHashes = {SEAT.getHash()};
-    reserveClaim(2, new Claim(ReadSet.EMPTY, List.of(NEXT_SEAT), refusedHashes, 0, true, false));
+    reserveClaim(2, new Claim(ReadSet.EMPTY, List.of(NEXT_SEAT), refusedHashes, 0, true));
     assertThat(decisions).isEmpty();
     assertThat(writeKeys(1, SEAT)).isNull();
 
@@ -116,7 +116,7 @@ class ReservationTest {
   @Test
   void endsLongAttemptsForWhichWriterHasNoTime() {
     for (long id = 1; id <= 2; id++) {
-      reserveClaim(id, new Claim(readKeys(SEAT), List.of(SEAT), 3_000_000, true, false));
+      reserveClaim(id, new Claim(readKeys(SEAT), List.of(SEAT), 3_000_000, true));
     }
 
     reserveKeys(3, readKeys(SEAT), SEAT);
@@ -129,7 +129,7 @@ class ReservationTest {
 
   @Test
   void endsStalledLongAttemptBeforeWriterTimesOut() {
-    reserveClaim(1, new Claim(readKeys(SEAT), List.of(SEAT), 20_000_000, true, false));
+    reserveClaim(1, new Claim(readKeys(SEAT), List.of(SEAT), 20_000_000, true));
     network.runFor(MILLISECONDS.toNanos(16_000));
 
     for (int pollCount = 0; pollCount < 6 && !decisions.containsKey(2L); pollCount++) {
@@ -143,8 +143,8 @@ class ReservationTest {
 
   @Test
   void delaysNoWriterOfOtherKeyForWaiterOfLongAttempt() {
-    reserveWithLongTimeout(1, new Claim(readKeys(SEAT), List.of(), 15_000_000, true, false));
-    reserveWithLongTimeout(2, new Claim(readKeys(NEXT_SEAT), List.of(SEAT), 1000, true, false));
+    reserveWithLongTimeout(1, new Claim(readKeys(SEAT), List.of(), 15_000_000, true));
+    reserveWithLongTimeout(2, new Claim(readKeys(NEXT_SEAT), List.of(SEAT), 1000, true));
 
     reserveKeys(3, readKeys(NEXT_SEAT), NEXT_SEAT);
 
@@ -159,7 +159,7 @@ class ReservationTest {
   /** The long attempt waits 4 s, so the writer behind it passes half of its timeout. */
   @Test
   void keepsLongAttemptWhoseFollowerHasTimeAfterLongQueue() {
-    var longClaim = new Claim(readKeys(SEAT), List.of(SEAT), 2_500_000, true, false);
+    var longClaim = new Claim(readKeys(SEAT), List.of(SEAT), 2_500_000, true);
     for (long holderId = 1; holderId <= 20; holderId++) {
       for (long id = holderId; id <= 20; id++) {
         reserveKeys(id, readKeys(SEAT), SEAT);
@@ -188,7 +188,7 @@ class ReservationTest {
       network.runFor(MILLISECONDS.toNanos(10));
       writeKeys(id, SEAT);
     }
-    reserveWithLongTimeout(501, new Claim(readKeys(SEAT), List.of(SEAT), 4_500_000, true, false));
+    reserveWithLongTimeout(501, new Claim(readKeys(SEAT), List.of(SEAT), 4_500_000, true));
 
     reserveKeys(502, readKeys(SEAT), SEAT);
 
@@ -200,7 +200,7 @@ class ReservationTest {
   @Test
   void dismissesLongAttemptThatHasNoTimeLeft() {
     reserveKeys(1, readKeys(SEAT), SEAT);
-    var claim = new Claim(readKeys(SEAT), List.of(SEAT), 4_500_000, true, false);
+    var claim = new Claim(readKeys(SEAT), List.of(SEAT), 4_500_000, true);
 
     environment.deliverMessage(
         gateway,
@@ -356,9 +356,7 @@ class ReservationTest {
 
   @Test
   void grantsNoTurnToTransactionThatOnlyMetReservation() {
-    var claim =
-        new Claim(
-            readKeys(SEAT), List.of(SEAT), 10_000, /* isStarving= */ false, /* isExpiry= */ false);
+    var claim = new Claim(readKeys(SEAT), List.of(SEAT), 10_000, /* isStarving= */ false);
 
     reserveClaim(1, claim);
 
@@ -396,10 +394,7 @@ class ReservationTest {
               default -> readRange(first, drawSeat(random));
             };
         writesById.put(nextId, written);
-        reserveClaim(
-            nextId++,
-            new Claim(
-                reads, List.of(written), 10_000, random.nextBoolean(), /* isExpiry= */ false));
+        reserveClaim(nextId++, new Claim(reads, List.of(written), 10_000, random.nextBoolean()));
         continue;
       }
       long id = List.copyOf(decisions.keySet()).get(random.nextInt(decisions.size()));
@@ -425,8 +420,7 @@ class ReservationTest {
       if (nextId <= 5000 && (decisions.isEmpty() || random.nextInt(5) < 2)) {
         int attemptMicros = random.nextInt(10) == 0 ? 3_000_000 : 10_000;
         var claim =
-            new Claim(
-                readKeys(drawSeat(random)), List.of(drawSeat(random)), attemptMicros, true, false);
+            new Claim(readKeys(drawSeat(random)), List.of(drawSeat(random)), attemptMicros, true);
         claimsById.put(nextId, claim);
         reserveClaim(nextId++, claim);
         continue;
@@ -441,8 +435,7 @@ class ReservationTest {
         claimsById.remove(id);
       } else {
         long[] refusedHashes = {refusal.causeHash()};
-        reserveClaim(
-            id, new Claim(claim.reads(), claim.writes(), refusedHashes, 10_000, true, false));
+        reserveClaim(id, new Claim(claim.reads(), claim.writes(), refusedHashes, 10_000, true));
       }
     }
 
@@ -455,9 +448,7 @@ class ReservationTest {
   }
 
   private void reserveKeys(long id, ReadSet reads, Key... writes) {
-    reserveClaim(
-        id,
-        new Claim(reads, List.of(writes), 10_000, /* isStarving= */ true, /* isExpiry= */ false));
+    reserveClaim(id, new Claim(reads, List.of(writes), 10_000, /* isStarving= */ true));
   }
 
   private void reserveClaim(long id, Claim claim) {

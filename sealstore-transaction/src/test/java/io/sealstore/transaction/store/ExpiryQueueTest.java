@@ -1,10 +1,11 @@
 package io.sealstore.transaction.store;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,75 +28,60 @@ class ExpiryQueueTest {
     store.close();
   }
 
+  /** Some expiry times are past, and expired records are rewritten and deleted. */
   @Test
-  void returnsExactlyTheLiveRecordsThatAreDue() {
-    for (long nowMillis = 1; nowMillis < 2000; nowMillis++) {
+  void returnsEachStoredRecordOnceWhenItIsDue() {
+    for (long nowMillis = 1000; nowMillis < 6000; nowMillis++) {
+      setLogTime(nowMillis);
       for (int count = 0; count < 10; count++) {
         Key key = Key.of("hold", "p" + random.nextInt(30), "s".repeat(random.nextInt(30)));
         if (random.nextInt(4) == 0) {
           deleteRecord(key);
         } else {
-          putRecord(
-              key, random.nextInt(4) == 0 ? Mutation.NO_EXPIRY : nowMillis + random.nextInt(200));
+          long expiryMillis = nowMillis + random.nextInt(-100, 200);
+          putRecord(key, random.nextInt(4) == 0 ? Mutation.NO_EXPIRY : expiryMillis);
         }
       }
-      long limitMillis = nowMillis;
-      Map<Key, Long> expected = new HashMap<>(expiryTimes);
-      expected.values().removeIf(expiryMillis -> expiryMillis > limitMillis);
-      Map<Key, Long> due = store.takeExpiredRecords(nowMillis, Integer.MAX_VALUE);
-
-      assertThat(due).isEqualTo(expected);
-      assertThat(store.getExpiringRecordCount()).isEqualTo(expiryTimes.size());
-      due.keySet().stream().filter(_ -> random.nextBoolean()).forEach(this::deleteRecord);
-      due.forEach(store::requeueExpiry);
-    }
-  }
-
-  @Test
-  void keepsDueTimeOfRecordWithPastExpiryTimeUntilItIsRenewed() {
-    Key earlierKey = Key.of("hold", "earlier");
-    Key laterKey = Key.of("hold", "later");
-    putRecord(earlierKey, 10);
-    store.setMinDueMillis(100, 100);
-    putRecord(laterKey, 1);
-    store.setMinDueMillis(200, 200);
-
-    assertThat(store.takeExpiredRecords(99, 10)).isEqualTo(Map.of(earlierKey, 10L));
-    store.takeExpiredRecords(100, 10).forEach(store::requeueExpiry);
-    assertThat(store.takeExpiredRecords(100, 10)).isEqualTo(Map.of(laterKey, 100L));
-
-    putRecord(laterKey, 300);
-    store.requeueExpiry(laterKey, 100);
-    assertThat(store.takeExpiredRecords(299, 10)).isEmpty();
-    assertThat(store.takeExpiredRecords(300, 10)).isEqualTo(Map.of(laterKey, 300L));
-  }
-
-  /** The clock moves both ways, and expired records are rewritten, deleted and requeued. */
-  @Test
-  void returnsExactlyTheExpiredRecordsWhateverTheirDueTimes() {
-    long nowMillis = 10_000;
-    for (int step = 0; step < 5000; step++) {
-      nowMillis += random.nextInt(50) == 0 ? -random.nextInt(200) : random.nextInt(10);
-      store.setMinDueMillis(random.nextInt(10) == 0 ? 0 : nowMillis - random.nextInt(5), nowMillis);
-      for (int count = 0; count < 10; count++) {
-        Key key = Key.of("hold", "p" + random.nextInt(300));
-        if (random.nextInt(4) == 0) {
-          deleteRecord(key);
-        } else {
-          putRecord(key, nowMillis + random.nextInt(-200, 200));
-        }
-      }
-      if (random.nextInt(10) == 0) {
+      if (random.nextInt(3) == 0) {
         long limitMillis = nowMillis;
         Map<Key, Long> expected = new HashMap<>(expiryTimes);
         expected.values().removeIf(expiryMillis -> expiryMillis > limitMillis);
-        Map<Key, Long> due = store.takeExpiredRecords(nowMillis, Integer.MAX_VALUE);
 
-        assertThat(due.keySet()).isEqualTo(expected.keySet());
-        due.keySet().stream().filter(_ -> random.nextBoolean()).forEach(this::deleteRecord);
-        due.forEach(store::requeueExpiry);
+        assertThat(takeExpiryTimes(nowMillis)).isEqualTo(expected);
+        assertThat(takeExpiryTimes(nowMillis)).isEmpty();
+        assertThat(store.getExpiringRecordCount()).isEqualTo(expiryTimes.size());
+        expected.keySet().forEach(this::deleteRecord);
       }
     }
+  }
+
+  @Test
+  void queuesRecordWithPastExpiryTimeAtLogTimeOfItsWrite() {
+    Key earlierKey = Key.of("hold", "earlier");
+    Key laterKey = Key.of("hold", "later");
+    putRecord(earlierKey, 10);
+    setLogTime(100);
+    putRecord(laterKey, 1);
+    setLogTime(200);
+
+    assertThat(takeExpiryTimes(99)).isEqualTo(Map.of(earlierKey, 10L));
+    assertThat(store.findDueMillis()).isEqualTo(100);
+    assertThat(takeExpiryTimes(100)).isEqualTo(Map.of(laterKey, 1L));
+  }
+
+  @Test
+  void returnsRecordThatExpiredBeforeResetOfLogTime() {
+    Key expiredKey = Key.of("hold", "expired");
+    putRecord(expiredKey, 900);
+    putRecord(Key.of("hold", "lasting"), 1100);
+    setLogTime(1000);
+    position++;
+    store.setLogTime(
+        position, new LogTime(100, List.of(new LogTime.Reset(position, 1000)), List.of()));
+    putRecord(Key.of("hold", "new"), 800);
+
+    assertThat(takeExpiryTimes(100)).isEqualTo(Map.of(expiredKey, 900L));
+    assertThat(store.findDueMillis()).isEqualTo(800);
   }
 
   @Test
@@ -133,7 +119,7 @@ class ExpiryQueueTest {
     }
 
     assertThat(usedBytes[1] - usedBytes[0]).isLessThan(1000 * 32);
-    assertThat(store.takeExpiredRecords(1_000_000, Integer.MAX_VALUE)).isEqualTo(expiryTimes);
+    assertThat(takeExpiryTimes(1_000_000)).isEqualTo(expiryTimes);
   }
 
   @Test
@@ -155,6 +141,15 @@ class ExpiryQueueTest {
     assertThat(store.getUsedBytes()).isEqualTo(emptyBytes);
   }
 
+  private Map<Key, Long> takeExpiryTimes(long timeMillis) {
+    return store.takeDueRecords(timeMillis, Integer.MAX_VALUE).stream()
+        .collect(toMap(DueRecord::key, DueRecord::expiryMillis));
+  }
+
+  private void setLogTime(long timeMillis) {
+    store.setLogTime(++position, new LogTime(timeMillis, List.of(), List.of()));
+  }
+
   private void reclaimMemory() {
     store.discardSnapshotsBelow(position);
     for (int stepCount = 0; store.reclaimMemory(); stepCount++) {
@@ -163,18 +158,8 @@ class ExpiryQueueTest {
   }
 
   private void putRecord(Key key, long expiryMillis) {
-    int keySize = key.getEncoded().length;
     int valueSize = key.getSortKeySize() == 0 ? 8 : random.nextInt(24);
-    byte[] bytes = Arrays.copyOf(key.getEncoded(), keySize + valueSize);
-    store.applyMutation(
-        ++position,
-        bytes,
-        0,
-        key.getSortKeyOffset(),
-        key.getSortKeySize(),
-        keySize,
-        valueSize,
-        expiryMillis);
+    StoreModel.applyMutation(store, key, valueSize, expiryMillis, ++position);
     expiryTimes.compute(key, (_, _) -> expiryMillis == Mutation.NO_EXPIRY ? null : expiryMillis);
   }
 

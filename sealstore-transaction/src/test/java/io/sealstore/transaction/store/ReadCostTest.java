@@ -5,15 +5,20 @@ import static io.sealstore.transaction.store.StoreModel.scanPages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +80,42 @@ class ReadCostTest {
         .isEqualTo(new Outcome(Verdict.CONFLICT, 2, KEY.getPartitionHash()));
   }
 
+  @Test
+  void passesUnpurgedRecordsInBoundedPages() {
+    int expiredCount = 100_000;
+    for (int number = 0; number < expiredCount; number++) {
+      StoreModel.applyMutation(
+          store, createKey(number), /* valueSize= */ 1, /* expiryMillis= */ 1000, 1);
+    }
+    writeRecords(expiredCount, expiredCount + 1, new byte[1], 1);
+    store.setLogTime(2, new LogTime(1000, List.of(), List.of()));
+    var emptyRange = List.of(Condition.ofEmptyRange(KEY, SortKeyRange.ALL));
+    var reads =
+        new ReadSet(new long[0], List.of(new RangeRead(KEY.getPartitionHash(), SortKeyRange.ALL)));
+    List<BooleanSupplier> unfinishedPages =
+        List.of(
+            () ->
+                store
+                    .scanPartition(KEY, SortKeyRange.ALL, /* isReverse= */ false, 2, 1, 1000)
+                    .hasMore(),
+            () ->
+                store
+                    .openTableCursor(BucketRange.ALL, KEY, 2, new byte[0])
+                    .visitRecords(ReadCost.PAGE_STEP_COUNT, (_, _, _, _, _, _) -> true),
+            () ->
+                new ConditionCheck(emptyRange, Validity.NO_PIN)
+                        .compareConditions(store, 2, ReadCost.PAGE_STEP_COUNT)
+                    == null,
+            () -> new ReadSetCheck(2, reads).checkNextPage(store, 2) == null);
+
+    for (BooleanSupplier page : unfinishedPages) {
+      assertThat(countSteps(() -> assertThat(page.getAsBoolean()).isTrue()))
+          .isLessThan(ReadCost.PAGE_STEP_COUNT + 100);
+    }
+    assertThat(findHead(2)).isEqualTo(expiredCount);
+    assertThat(findHead(1)).isZero();
+  }
+
   private Outcome checkRecordsBelow(int endNumber) {
     var range = new SortKeyRange(new byte[0], createKey(endNumber).getSortKeyBytes());
     var check =
@@ -83,7 +124,7 @@ class ReadCostTest {
     Outcome outcome = null;
     while (outcome == null) {
       long startStepCount = store.getReadCost().getStepCount();
-      outcome = check.checkNextPage(store);
+      outcome = check.checkNextPage(store, /* appliedSnapshot= */ 2);
       assertThat(store.getReadCost().getStepCount() - startStepCount)
           .isLessThan(ReadCost.PAGE_STEP_COUNT + 100);
     }

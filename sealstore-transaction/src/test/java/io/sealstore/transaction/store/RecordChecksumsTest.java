@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Validity;
 import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.List;
@@ -117,7 +119,8 @@ class RecordChecksumsTest {
   void losesNoExpiryAfterAnyFlippedBitOfItsElement() {
     try (var pool = new PagePool(StoreSettings.ofTinySizes(/* maxUndoBytes= */ 4096))) {
       var queue = new ExpiryQueue(new SlabAllocator(pool), store.getIndex());
-      queue.addElement(/* expiryMillis= */ 1000, new KeySlice().wrapKey(KEY), VERSION);
+      queue.updateExpiry(
+          new KeySlice().wrapKey(KEY), VERSION, Mutation.NO_EXPIRY, /* newMillis= */ 1000);
 
       for (long address : new long[] {queue.getAddress(0), queue.getAddress(0) + Long.BYTES}) {
         long word = NativeMemory.getLong(address);
@@ -141,7 +144,7 @@ class RecordChecksumsTest {
                     .openTableCursor(BucketRange.ALL, KEY, VERSION, new byte[0])
                     .visitRecords(1000, (_, _, _, _, _, _) -> true),
             () ->
-                new ConditionCheck(List.of(Condition.ofPrefix(KEY, VALUE)))
+                new ConditionCheck(List.of(Condition.ofPrefix(KEY, VALUE)), Validity.NO_PIN)
                     .compareConditions(store, VERSION, 1000));
     assertThat(reads)
         .allSatisfy(read -> assertThatThrownBy(read).isInstanceOf(CorruptRecordException.class));

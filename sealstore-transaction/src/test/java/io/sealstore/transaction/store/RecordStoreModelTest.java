@@ -206,7 +206,7 @@ class RecordStoreModelTest {
                     model.scanRows(partition, range, at).stream().map(StoreModel::formatRow))
                 .toList();
 
-    Outcome outcome = new ReadSetCheck(snapshot, reads).checkNextPage(store);
+    Outcome outcome = new ReadSetCheck(snapshot, reads).checkNextPage(store, position);
 
     if (outcome.verdict() == Verdict.COMMITTED) {
       assertThat(getResults.apply(position)).isEqualTo(getResults.apply(snapshot));

@@ -9,13 +9,17 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.transaction.format.MutationSink;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,7 +72,7 @@ class RecordStoreTest {
     assertThat(compareAbsence(key, /* position= */ 2, /* snapshot= */ 3)).isEmpty();
     assertThat(compareAbsence(key, 3, 4)).containsExactly(VersionedValue.ABSENT);
     var reads = new ReadSet(new long[] {key.getHash()}, List.of());
-    assertThat(new ReadSetCheck(3, reads).checkNextPage(store))
+    assertThat(new ReadSetCheck(3, reads).checkNextPage(store, /* appliedSnapshot= */ 4))
         .isEqualTo(new Outcome(Verdict.CONFLICT, 4, key.getHash()));
 
     store.discardSnapshotsBelow(4);
@@ -77,6 +81,48 @@ class RecordStoreTest {
     assertThat(store.findKey(key.getHash())).isNull();
     assertThat(compareAbsence(key, 3, 4)).containsExactly(VersionedValue.OMITTED);
     assertThat(compareAbsence(key, 4, 4)).isEmpty();
+  }
+
+  @Test
+  void countsFenceButNotPurgeOfExpiredSystemRecordAsWrite() {
+    Key fencedKey = Key.ofSystemTable("t", new byte[1], new byte[1]);
+    Key purgedKey = Key.ofSystemTable("t", new byte[1], new byte[2]);
+    for (Key key : List.of(fencedKey, purgedKey)) {
+      StoreModel.applyMutation(store, key, /* valueSize= */ 1, /* expiryMillis= */ 1000, 1);
+    }
+    store.setLogTime(2, new LogTime(1000, List.of(), List.of()));
+    StoreModel.applyMutation(store, fencedKey, MutationSink.DELETE, Mutation.NO_EXPIRY, 3);
+    StoreModel.applyMutation(store, purgedKey, MutationSink.EXPIRE, Mutation.NO_EXPIRY, 4);
+
+    assertThat(compareAbsence(fencedKey, /* position= */ 2, /* snapshot= */ 4))
+        .containsExactly(VersionedValue.ABSENT);
+    assertThat(compareAbsence(purgedKey, 2, 4)).isEmpty();
+    assertThat(compareAbsence(purgedKey, 1, 4)).containsExactly(VersionedValue.ABSENT);
+    assertThat(store.getExpiringRecordCount()).isZero();
+  }
+
+  @Test
+  void refusesRefreshOfReadsWhoseValidityHasEnded() {
+    ReadSet reads = ReadSet.EMPTY.limitValidUntil(1000);
+    store.setLogTime(2, new LogTime(999, List.of(), List.of()));
+    assertThat(new ReadSetCheck(1, reads).checkNextPage(store, 2).verdict())
+        .isEqualTo(Verdict.COMMITTED);
+
+    store.setLogTime(3, new LogTime(1000, List.of(), List.of()));
+
+    assertThat(new ReadSetCheck(1, reads).checkNextPage(store, 3)).isEqualTo(Outcome.ofExpiry(3));
+  }
+
+  @Test
+  void discardsOldestSnapshotsWhenHistoryOfLogTimeIsFull() {
+    for (long position = 1; position <= 1_200_000; position++) {
+      store.setLogTime(position, new LogTime(position, List.of(), List.of()));
+    }
+
+    long horizon = store.getHorizon();
+    assertThat(horizon).isBetween(150_000L, 300_000L);
+    assertThat(store.openView(horizon, Validity.NO_PIN).getReadTime().logTimeMillis())
+        .isEqualTo(horizon);
   }
 
   @Test
@@ -95,7 +141,8 @@ class RecordStoreTest {
   }
 
   private List<VersionedValue> compareAbsence(Key key, long position, long snapshot) {
-    var check = new ConditionCheck(List.of(Condition.ofAbsenceSince(key, position)));
+    var check =
+        new ConditionCheck(List.of(Condition.ofAbsenceSince(key, position)), Validity.NO_PIN);
     return requireNonNull(check.compareConditions(store, snapshot, ReadCost.PAGE_STEP_COUNT))
         .stream()
         .map(Mismatch::record)

@@ -37,6 +37,22 @@ final class StoreModel {
         Mutation.NO_EXPIRY);
   }
 
+  /** Applies a put of zeros, or the removal that a negative {@code valueSize} stands for. */
+  static void applyMutation(
+      RecordStore store, Key key, int valueSize, long expiryMillis, long position) {
+    int keySize = key.getEncoded().length;
+    byte[] bytes = Arrays.copyOf(key.getEncoded(), keySize + Math.max(0, valueSize));
+    store.applyMutation(
+        position,
+        bytes,
+        0,
+        key.getSortKeyOffset(),
+        key.getSortKeySize(),
+        keySize,
+        valueSize,
+        expiryMillis);
+  }
+
   static String formatValue(long version, byte[] value) {
     return version + ":" + value.length + ":" + Arrays.hashCode(value);
   }

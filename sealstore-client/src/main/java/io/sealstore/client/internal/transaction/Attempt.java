@@ -214,7 +214,11 @@ final class Attempt {
 
   SnapshotSelector createSelector() {
     SnapshotPolicy policy = transaction.getSnapshotPolicy();
-    return hasServedSnapshot() ? SnapshotSelector.ofExact(snapshot) : policy.createSelector();
+    SnapshotSelector selector =
+        hasServedSnapshot() ? SnapshotSelector.ofExact(snapshot) : policy.createSelector();
+    return selector.withAttempt(
+        policy.getPassedMillis() != 0 ? policy.getPassedMillis() : snapshotTime.passedMillis(),
+        policy.getReservationId());
   }
 
   /** Returns whether {@code read} may use its reply. If not, this method has failed the read. */
@@ -271,8 +275,9 @@ final class Attempt {
     }
     snapshot = servedSnapshot;
     snapshotTime = time;
+    reads.setReservationId(transaction.getSnapshotPolicy().getReservationId());
     logId = transaction.getSession().environment.getLogId();
-    transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot);
+    transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot, time.passedMillis());
   }
 
   /**

@@ -60,9 +60,10 @@ final class CallerReservation implements AsyncReservation {
       conditions = new ArrayList<>(conditions);
       conditions.add(Condition.ofVersion(IdempotencyRecord.createKey(idempotencyKey.name()), 0));
     }
+    // The expiry times that the caller has read are unknown, so the claim asks for a pin.
     Claim claim =
         Claims.createClaim(
-            Condition.createReadSet(conditions),
+            Condition.createReadSet(conditions).limitValidUntil(1),
             Stream.concat(writtenKeys.stream(), counters.stream().map(Key::toCounterKey)).toList(),
             /* refusedHashes= */ List.of(),
             attemptDuration.toNanos(),

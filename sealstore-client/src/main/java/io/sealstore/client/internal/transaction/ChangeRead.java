@@ -57,11 +57,9 @@ final class ChangeRead extends SingleRequest<ChangePage> {
       if (index + 1 == reply.rows().size()
           || reply.rows().get(index + 1).position() != row.position()) {
         long timeMillis = reply.commitTimesMillis()[transactions.size()];
-        Optional<Instant> commitTime =
-            timeMillis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(timeMillis));
         transactions.add(
             new CommittedTransaction(
-                new Position(row.position()), List.copyOf(changes), commitTime));
+                new Position(row.position()), List.copyOf(changes), toInstant(timeMillis)));
         changes.clear();
       }
     }
@@ -71,7 +69,8 @@ final class ChangeRead extends SingleRequest<ChangePage> {
             transactions,
             new Position(reply.position()),
             new Position(reply.latestPosition()),
-            session.environment.getLogId()));
+            session.environment.getLogId(),
+            toInstant(reply.logTimeMillis())));
   }
 
   private static Change toChange(ChangeRow row) {
@@ -86,5 +85,9 @@ final class ChangeRead extends SingleRequest<ChangePage> {
         0,
         Mutation.toExpiryTime(row.expiryMillis()),
         row.isExpired());
+  }
+
+  private static Optional<Instant> toInstant(long timeMillis) {
+    return timeMillis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(timeMillis));
   }
 }

@@ -35,8 +35,7 @@ final class Claims {
             .mapToLong(Long::longValue)
             .toArray(),
         (int) Math.min(NANOSECONDS.toMicros(attemptNanos), Integer.MAX_VALUE),
-        isStarving,
-        /* isExpiry= */ false);
+        isStarving);
   }
 
   private static ReadSet mergeRanges(ReadSet reads) {
@@ -44,7 +43,8 @@ final class Claims {
     for (RangeRead read : reads.ranges()) {
       readsByPartition.merge(read.partitionHash(), read, Claims::createEnclosingRead);
     }
-    return new ReadSet(reads.keyHashes(), List.copyOf(readsByPartition.values()));
+    return new ReadSet(
+        reads.keyHashes(), List.copyOf(readsByPartition.values()), reads.optionalValidity());
   }
 
   private static RangeRead createEnclosingRead(RangeRead left, RangeRead right) {

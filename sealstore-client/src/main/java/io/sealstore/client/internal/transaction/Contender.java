@@ -1,7 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.protocol.transaction.Contention.NO_RESERVATION;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
@@ -19,6 +18,7 @@ import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.Starvation;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -27,18 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a transaction that has lost an attempt queues for a reservation, and holds it. */
 final class Contender {
-  /** With fewer, a retry is likely to commit or to write nothing without delaying anybody. */
-  private static final int STARVATION_CONFLICT_COUNT = 12;
-
-  /** A slow transaction starves sooner: when it has lost this fraction of its timeout. */
-  private static final int STARVATION_TIMEOUT_DIVISOR = 4;
-
-  /**
-   * Or when this many lost attempts have taken {@link #SLOW_STARVATION_NANOS} before their commits.
-   */
-  private static final int SLOW_STARVATION_CONFLICT_COUNT = 4;
-
-  private static final long SLOW_STARVATION_NANOS = MILLISECONDS.toNanos(500);
 
   private final Session session;
   private final TransactionOptions options;
@@ -80,7 +68,7 @@ final class Contender {
     if (causeHash != 0 && session.getReservedCauseHash() == causeHash) {
       // A slow client would otherwise lose as often again in each transaction on a hot key.
       session.setReservedCauseHash(0);
-      lossCount = STARVATION_CONFLICT_COUNT;
+      lossCount = Starvation.LOSS_COUNT;
     }
     if (conflict.isReserved()) {
       refusedHashes =
@@ -173,13 +161,10 @@ final class Contender {
 
   /** The last attempt that the options permit queues too. */
   private boolean isStarving() {
-    long timeoutNanos = options.timeout().toNanos();
-    return lossCount >= STARVATION_CONFLICT_COUNT
-        || (lossCount >= SLOW_STARVATION_CONFLICT_COUNT
-            && lostAttemptNanos >= SLOW_STARVATION_NANOS)
-        || conflictCount >= options.maxAttemptCount() - 1
-        || session.environment.getNanoTime() - contentionStartNanos
-            >= timeoutNanos / STARVATION_TIMEOUT_DIVISOR;
+    long elapsedNanos = session.environment.getNanoTime() - contentionStartNanos;
+    return conflictCount >= options.maxAttemptCount() - 1
+        || Starvation.isStarving(
+            lossCount, lostAttemptNanos, elapsedNanos, options.timeout().toNanos());
   }
 
   private long getRemainingNanos() {

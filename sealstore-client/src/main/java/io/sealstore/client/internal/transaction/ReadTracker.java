@@ -7,6 +7,7 @@ import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Validity;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,19 +20,17 @@ final class ReadTracker {
   private List<Key> keys = new ArrayList<>();
   private @Nullable List<ScannedRange> ranges;
 
-  private long earliestExpiryMillis = Long.MAX_VALUE;
+  private long earliestExpiryMillis = Validity.NEVER;
 
   /** As {@link #earliestExpiryMillis}, without the records that the attempt's turn has pinned. */
-  private long validUntilMillis = Long.MAX_VALUE;
+  private long validUntilMillis = Validity.NEVER;
 
+  private long logTimeMillis;
+  private long reservationId;
   private boolean hasUnpurgedRecord;
 
-  long getEarliestExpiryMillis() {
-    return earliestExpiryMillis;
-  }
-
-  long getValidUntilMillis() {
-    return validUntilMillis;
+  void setReservationId(long newReservationId) {
+    reservationId = newReservationId;
   }
 
   boolean hasUnpurgedRecord() {
@@ -39,6 +38,7 @@ final class ReadTracker {
   }
 
   void addReply(ReadTime time) {
+    logTimeMillis = time.logTimeMillis();
     hasUnpurgedRecord |= time.hasUnpurgedRecord();
   }
 
@@ -94,6 +94,11 @@ final class ReadTracker {
 
   /** Throws {@link IllegalArgumentException} if there are too many reads. */
   ReadSet createReadSet() {
+    return new ReadTime(0, logTimeMillis, earliestExpiryMillis, validUntilMillis, hasUnpurgedRecord)
+        .bindReads(collectReads(), reservationId);
+  }
+
+  private ReadSet collectReads() {
     if (countReads() == 0) {
       return ReadSet.EMPTY;
     }

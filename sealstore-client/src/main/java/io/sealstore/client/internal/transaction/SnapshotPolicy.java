@@ -71,9 +71,12 @@ final class SnapshotPolicy {
   }
 
   /** Records the snapshot that the last selector has led to. */
-  void acceptSnapshot(long snapshot) {
+  void acceptSnapshot(long snapshot, long replyPassedMillis) {
     preferredPosition = 0;
-    if (needsBarrier) {
+    if (needsBarrier) { // A later barrier finds an earlier time only after wrong clocks were
+      // corrected.
+      passedMillis =
+          passedMillis == 0 ? replyPassedMillis : Math.min(passedMillis, replyPassedMillis);
       acceptBarrierSnapshot(snapshot);
     }
     session.advanceKnownPosition(snapshot);
@@ -82,7 +85,6 @@ final class SnapshotPolicy {
   void acceptBarrierSnapshot(long snapshot) {
     needsBarrier = false;
     hasBarrier = true;
-
     logId = session.environment.getLogId();
     minimumPosition = Math.max(minimumPosition, snapshot);
     session.recordRecentPosition(snapshot);

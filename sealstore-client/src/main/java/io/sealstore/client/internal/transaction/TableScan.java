@@ -1,7 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
@@ -88,7 +87,7 @@ final class TableScan {
     if (snapshot == NO_POSITION) {
       snapshot = reply.snapshot();
       logId = session.environment.getLogId();
-      snapshotPolicy.acceptSnapshot(snapshot);
+      snapshotPolicy.acceptSnapshot(snapshot, /* replyPassedMillis= */ 0);
       shardCount = reply.shardCount();
       for (String table : tables) {
         for (int shard = table.equals(cursor.table) ? 1 : 0; shard < shardCount; shard++) {
@@ -153,7 +152,6 @@ final class TableScan {
     private final String table;
     private final int shard;
     private byte[] resumeToken = {};
-    private long startNanos;
 
     Cursor(String table, int shard) {
       super(session, options.priority(), /* deadlineNanos= */ 0);
@@ -162,7 +160,6 @@ final class TableScan {
     }
 
     void requestPage() {
-      startNanos = session.environment.getNanoTime();
       setDeadlineNanos(session.computeDeadlineNanos(options));
       session.dispatcher.submitRequest(this);
     }
@@ -173,18 +170,8 @@ final class TableScan {
           snapshot == NO_POSITION
               ? snapshotPolicy.createSelector()
               : SnapshotSelector.ofExact(snapshot);
-      List<String> laterTables =
-          snapshot == NO_POSITION ? tables.subList(1, tables.size()) : List.of();
       return new TableScanRequest(
-          requestId,
-          priority,
-          selector,
-          table,
-          shard,
-          shardCount,
-          resumeToken,
-          laterTables,
-          NANOSECONDS.toMillis(session.environment.getNanoTime() - startNanos));
+          requestId, priority, selector, table, shard, shardCount, resumeToken);
     }
 
     @Override

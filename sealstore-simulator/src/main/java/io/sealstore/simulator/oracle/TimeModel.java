@@ -1,0 +1,87 @@
+package io.sealstore.simulator.oracle;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.transaction.ReadSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The log time of every position, and the pins that last (rule 13). It shares no product code. */
+public final class TimeModel {
+  private static final long PIN_DURATION_MILLIS = 2000;
+
+  private record Pin(long position, long startMillis, ReadSet reads) {
+    boolean keepsRecord(Key key, long expiryMillis) {
+      return startMillis < expiryMillis && StateModel.containsKey(reads, key);
+    }
+  }
+
+  private final NavigableMap<Long, Long> millisByPosition =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+  private final Map<Long, Pin> pinsById = new HashMap<>();
+  private final NavigableMap<Long, Long> millisBeforeResets = new TreeMap<>();
+  private long millis;
+
+  /** Returns the log time at the end of the log. */
+  public long getMillis() {
+    return millis;
+  }
+
+  public long getMillis(long position) {
+    return Objects.requireNonNull(millisByPosition.floorEntry(position)).getValue();
+  }
+
+  /** Returns the highest log time at or after {@code position}. Only a reset lowers log time. */
+  public long getHighestMillis(long position) {
+    return millisBeforeResets.tailMap(position, false).values().stream().reduce(millis, Math::max);
+  }
+
+  /** Returns the position of the last reset, or 0. */
+  public long getResetPosition() {
+    return millisBeforeResets.isEmpty() ? 0 : millisBeforeResets.lastKey();
+  }
+
+  void applyStamp(long stampMillis, long position) {
+    if (stampMillis > millis) {
+      millis = stampMillis;
+      millisByPosition.put(position, millis);
+      pinsById.values().removeIf(pin -> pin.startMillis() + PIN_DURATION_MILLIS <= millis);
+    }
+  }
+
+  /** A reset first ends all pins, and advances the time by {@code expireWithinMillis}. */
+  void beginReset(long expireWithinMillis, long position) {
+    millis += expireWithinMillis;
+    millisBeforeResets.put(position, millis);
+    pinsById.clear();
+  }
+
+  void finishReset(long newMillis, long position) {
+    millis = newMillis;
+    millisByPosition.put(position, millis);
+  }
+
+  void startPin(long pinId, ReadSet reads, long position) {
+    pinsById.putIfAbsent(pinId, new Pin(position, millis, reads));
+  }
+
+  void endPin(long pinId) {
+    pinsById.remove(pinId);
+  }
+
+  boolean hasPinSince(long pinId, long position) {
+    Pin pin = pinsById.get(pinId);
+    return pin != null && pin.position() <= position;
+  }
+
+  boolean isPinned(Key key, long expiryMillis) {
+    return pinsById.values().stream().anyMatch(pin -> pin.keepsRecord(key, expiryMillis));
+  }
+
+  boolean isPinnedBy(long pinId, Key key, long expiryMillis) {
+    Pin pin = pinsById.get(pinId);
+    return pin != null && pin.keepsRecord(key, expiryMillis);
+  }
+}

@@ -1,0 +1,111 @@
+package io.sealstore.transaction.gateway;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.log.client.BarrierTime;
+import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.format.BatchStamp;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps the time of the {@link ReadBarrier} recent, and stamps batches with it (rule 13). The local
+ * clocks never advance log time.
+ */
+final class BarrierClock {
+  private static final long MAX_LAG_MILLIS = NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+
+  private final Environment environment;
+  private final ReadBarrier barrier;
+  private final ReaderPool readers;
+  private LongConsumer roundListener = _ -> {};
+
+  // The last periodic round.
+  private BarrierTime roundTime = BarrierTime.NONE;
+  private long roundStartNanos;
+  private long roundEndNanos;
+
+  // The local clocks at the last periodic check.
+  private long checkNanos;
+  private long checkWallClockMillis;
+  private long pauseEndNanos = Long.MIN_VALUE;
+
+  BarrierClock(Environment environment, ReadBarrier barrier, ReaderPool readers) {
+    this.environment = environment;
+    this.barrier = barrier;
+    this.readers = readers;
+    this.checkNanos = environment.getNanoTime();
+    this.checkWallClockMillis = environment.getWallClockMillis();
+    this.roundStartNanos = checkNanos - Timing.MAX_LAG_NANOS;
+    this.roundEndNanos = roundStartNanos;
+    environment.schedule(0, this::startRound);
+    environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::startRound);
+  }
+
+  /** After each periodic round, {@code listener} gets the local time of its request. */
+  void setRoundListener(LongConsumer listener) {
+    roundListener = listener;
+  }
+
+  /** Returns a time that has passed, or 0 before the first round. */
+  long getPassedMillis() {
+    return barrier.getTime().passedMillis();
+  }
+
+  /** Returns true after a long pause of this process, until a later round has finished. */
+  boolean hasPaused() {
+    return roundStartNanos < pauseEndNanos || isCheckLate();
+  }
+
+  /** Returns whether a stamp would be recent enough as the commit time of a batch. */
+  boolean isCurrent() {
+    return environment.getNanoTime() - roundEndNanos < Timing.MAX_LAG_NANOS && !hasPaused();
+  }
+
+  /** Returns whether the replicas' clocks differ by too much for a commit time. */
+  private boolean hasDisagreement() {
+    long roundMillis = NANOSECONDS.toMillis(roundEndNanos - roundStartNanos);
+    return roundTime.upperMillis() - roundTime.passedMillis() > roundMillis + MAX_LAG_MILLIS;
+  }
+
+  BatchStamp createStamp() {
+    BarrierTime time = barrier.getTime();
+    long commitMillis =
+        Math.max(time.passedMillis(), extendTime(roundTime.passedMillis(), roundEndNanos));
+    long upperMillis =
+        Math.max(time.upperMillis(), extendTime(roundTime.upperMillis(), roundStartNanos));
+    return new BatchStamp(
+        hasDisagreement() ? 0 : commitMillis,
+        Math.max(upperMillis, readers.getLogTimeMillis()),
+        readers.hasFullReader(),
+        time);
+  }
+
+  private long extendTime(long timeMillis, long sinceNanos) {
+    return timeMillis
+        + Math.min(NANOSECONDS.toMillis(environment.getNanoTime() - sinceNanos), MAX_LAG_MILLIS);
+  }
+
+  /** A suspension of the host can stop the monotonic clock. */
+  private boolean isCheckLate() {
+    return environment.getNanoTime() - checkNanos > Timing.MAX_LAG_NANOS
+        || environment.getWallClockMillis() - checkWallClockMillis > MAX_LAG_MILLIS;
+  }
+
+  private void startRound() {
+    long startNanos = environment.getNanoTime();
+    pauseEndNanos = isCheckLate() ? startNanos : pauseEndNanos;
+    checkNanos = startNanos;
+    checkWallClockMillis = environment.getWallClockMillis();
+    barrier.requestBarrier(_ -> finishRound(startNanos), /* onTimeout= */ () -> {});
+  }
+
+  private void finishRound(long startNanos) {
+
+    roundTime = barrier.getTime();
+    roundStartNanos = startNanos;
+    roundEndNanos = environment.getNanoTime();
+    roundListener.accept(startNanos);
+  }
+}

@@ -1,0 +1,234 @@
+package io.sealstore.transaction.reader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.Key;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ReaderMessage.PurgeRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.LogTime;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.store.DueRecord;
+import io.sealstore.transaction.store.RecordStore;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a gateway log the purges of a shard's expired records (rule 13). Those are absent already, so
+ * only their memory and their events in the change feed wait for this. Purges overlap, so that the
+ * commit latency does not limit the rate.
+ */
+final class PurgeScheduler {
+  private static final long ROUND_INTERVAL_NANOS = Timing.POLL_INTERVAL_NANOS;
+
+  /** A backlog is purged at 256,000 records per second, which leaves time for other work. */
+  private static final long BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
+  private static final int KEYS_PER_PURGE = 128;
+  private static final int PURGES_PER_ROUND = 8;
+  private static final int MAX_OPEN_PURGE_COUNT = 512;
+
+  /**
+   * Records that have left the store's expiry queue. The purge is repeated until each is gone or
+   * rewritten. A conflict means that one is, so a key that is written all the time blocks no other.
+   */
+  private static final class Purge {
+    final List<DueRecord> records;
+    final long dueMillis;
+    int sentKeyCount;
+    @Nullable Peer gateway;
+    long deadlineNanos;
+
+    /** The snapshot from which the store shows the result of the last request. */
+    long resultPosition;
+
+    Purge(long dueMillis, List<DueRecord> records) {
+      this.dueMillis = dueMillis;
+      this.records = new ArrayList<>(records);
+    }
+  }
+
+  /** The {@code resultPosition} of a purge that awaits its reply. */
+  private static final long UNANSWERED = Long.MAX_VALUE;
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final Shard shard;
+  private final OnDemandTimer backlogTimer;
+  private final Version1IdempotencyScan version1Scan;
+  private final Metrics.Counter purgedCounter;
+  private final Map<Long, Purge> purgesByRequestId = new LinkedHashMap<>();
+
+  /** When each gateway last polled this reader, in the order in which purges use them. */
+  private final Map<Peer, Long> pollNanosByGateway = new LinkedHashMap<>();
+
+  private long resumeNanos;
+  private boolean isRoundDue;
+
+  PurgeScheduler(NodeContext context, Shard shard) {
+    this.context = context;
+    this.environment = context.environment();
+    this.shard = shard;
+    this.resumeNanos = environment.getNanoTime();
+    this.backlogTimer = new OnDemandTimer(environment, () -> isRoundDue = true);
+    this.version1Scan = new Version1IdempotencyScan(shard.buckets());
+    this.purgedCounter =
+        environment
+            .getMetrics()
+            .getCounter("reader_expired_records", "Expired records that this reader has purged");
+    environment.scheduleRepeatedly(ROUND_INTERVAL_NANOS, () -> isRoundDue = true);
+    environment.addMessageHandler(CommitReply.class, (_, reply) -> handleReply(reply));
+    environment.addMessageHandler(Refusal.class, (_, refusal) -> handleRefusal(refusal));
+    environment.addDisconnectHandler(this::handleDisconnect);
+  }
+
+  /** Returns a lower bound of the log times at which the stored records can be purged. */
+  long findDueMillis(RecordStore store) {
+    long dueMillis = Math.min(store.findDueMillis(), version1Scan.getDueMillis());
+    for (Purge purge : purgesByRequestId.values()) {
+      dueMillis = Math.min(dueMillis, purge.dueMillis);
+    }
+    return dueMillis;
+  }
+
+  void recordPoll(Peer gateway) {
+    pollNanosByGateway.put(gateway, environment.getNanoTime());
+  }
+
+  /** Forgets the purges of a discarded state. The next state queues all of its records anew. */
+  void discardPurges() {
+    purgesByRequestId.clear();
+  }
+
+  /** Sends the purges that are due. {@code state} must be readable and recent. */
+  void continuePurges(ShardState state) {
+    if (!isRoundDue || environment.getNanoTime() < resumeNanos) {
+      return;
+    }
+    isRoundDue = false;
+    RecordStore store = state.getStore();
+    List<Purge> purges = removeEndedPurges(state);
+    int maxCount = Math.min(PURGES_PER_ROUND, MAX_OPEN_PURGE_COUNT - purgesByRequestId.size());
+    long dueMillis = store.getLogTime().millis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
+    for (int count = purges.size(); count < maxCount && store.hasDueRecords(dueMillis); count++) {
+      purges.add(new Purge(store.findDueMillis(), store.takeDueRecords(dueMillis, KEYS_PER_PURGE)));
+    }
+    if (purges.size() < maxCount) {
+      purges.add(
+          new Purge(dueMillis, version1Scan.findDueRecords(state, dueMillis, KEYS_PER_PURGE)));
+    } else {
+      backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
+    }
+    purges.removeIf(purge -> purge.records.isEmpty());
+    purges.forEach(purge -> sendPurge(state, purge));
+  }
+
+  /** Returns those that have records left, up to one round of them. */
+  private List<Purge> removeEndedPurges(ShardState state) {
+    List<Purge> incomplete = new ArrayList<>();
+    long nowNanos = environment.getNanoTime();
+    Iterator<Purge> purges = purgesByRequestId.values().iterator();
+    while (purges.hasNext() && incomplete.size() < PURGES_PER_ROUND) {
+      Purge purge = purges.next();
+      if (state.getAppliedSnapshot() < purge.resultPosition && nowNanos < purge.deadlineNanos) {
+        continue;
+      }
+      purges.remove();
+      if (purge.resultPosition == UNANSWERED) {
+        pollNanosByGateway.remove(purge.gateway); // Its next poll makes it the last choice.
+      }
+      purge.records.removeIf(record -> !state.getStore().isStored(record));
+      if (!purge.records.isEmpty()) {
+        incomplete.add(purge);
+      }
+    }
+    return incomplete;
+  }
+
+  /** A record that a pin keeps present stays in the purge, for a later request. */
+  private void sendPurge(ShardState state, Purge purge) {
+    LogTime time = state.getStore().getLogTime();
+    List<Key> keys =
+        purge.records.stream()
+            .filter(record -> time.isExpired(record.version(), record.expiryMillis(), record::key))
+            .map(DueRecord::key)
+            .limit(KEYS_PER_PURGE)
+            .toList();
+    long requestId = environment.createRequestId();
+    purge.sentKeyCount = keys.size();
+    purge.gateway = keys.isEmpty() ? null : findGateway();
+    purge.deadlineNanos = environment.getNanoTime() + Timing.MAX_LAG_NANOS;
+    purge.resultPosition = purge.gateway == null ? 0 : UNANSWERED;
+    purgesByRequestId.put(requestId, purge);
+    if (purge.gateway != null) {
+      purge.gateway.send(new PurgeRequest(requestId, state.getAppliedSnapshot(), keys));
+    }
+  }
+
+  private void handleReply(CommitReply reply) {
+    Purge purge = purgesByRequestId.get(reply.requestId());
+    if (purge == null) {
+      return;
+    }
+    purge.resultPosition = reply.outcome().position();
+    if (reply.outcome().verdict() == Verdict.COMMITTED) {
+      purgedCounter.add(purge.sentKeyCount);
+    } else {
+      // For any replica but the first, the likely cause is that an earlier one purges too.
+      pausePurges(getReplicaDelayNanos());
+    }
+  }
+
+  private void handleRefusal(Refusal refusal) {
+    Purge purge = purgesByRequestId.get(refusal.requestId());
+    if (purge != null) {
+      purge.deadlineNanos = environment.getNanoTime();
+      pausePurges(Timing.RETRY_INTERVAL_NANOS);
+    }
+  }
+
+  /** No reply can arrive any more, so the next request need not wait for a timeout. */
+  private void handleDisconnect(Peer peer) {
+    pollNanosByGateway.remove(peer);
+    for (Purge purge : purgesByRequestId.values()) {
+      if (peer.equals(purge.gateway)) {
+        purge.deadlineNanos = environment.getNanoTime();
+      }
+    }
+  }
+
+  private void pausePurges(long durationNanos) {
+    resumeNanos = Math.max(resumeNanos, environment.getNanoTime() + durationNanos);
+  }
+
+  private @Nullable Peer findGateway() {
+    long nowNanos = environment.getNanoTime();
+    pollNanosByGateway.values().removeIf(nanos -> nowNanos - nanos > Timing.REPORT_EXPIRY_NANOS);
+    return pollNanosByGateway.keySet().stream().findFirst().orElse(null);
+  }
+
+  /** Each replica of a shard leaves the previous one time to purge a record. */
+  private long getReplicaDelayNanos() {
+    List<String> replicaIds =
+        context.getTopology().getNodes(Role.READER).stream()
+            .filter(node -> node.shard() == shard.index())
+            .map(Topology.Node::id)
+            .toList();
+    return Math.max(0, replicaIds.indexOf(environment.getSelf().nodeId()))
+        * Timing.MAX_LAG_NANOS
+        / 2;
+  }
+}
