@@ -20,6 +20,12 @@ import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.transaction.Claim;
+import io.sealstore.protocol.transaction.Pin;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -138,10 +144,19 @@ class PurgeScenarioTest {
     putHolds(1);
     long expiryMillis = cluster.getSimulation().getWallClockMillis() + TIME_TO_LIVE.toMillis();
     var reads = new ReadSet(new long[] {createHold(0).getHash()}, List.of());
-    var claim = new Claim(reads.limitValidUntil(expiryMillis), List.of(), /* attemptMicros= */ 1_000_000, /* isStarving= */ true);
+    var claim =
+        new Claim(
+            reads.limitValidUntil(expiryMillis),
+            List.of(),
+            /* attemptMicros= */ 1_000_000,
+            /* isStarving= */ true);
     cluster
         .getOperator()
-        .sendRequest("gateway-0", id -> new ReserveRequest(id, Priority.NORMAL, /* reservationId= */ 1, claim, 10_000, 10_000));
+        .sendRequest(
+            "gateway-0",
+            id ->
+                new ReserveRequest(
+                    id, Priority.NORMAL, /* reservationId= */ 1, claim, 10_000, 10_000));
 
     cluster.runFor(Duration.ofMillis(Pin.DURATION_MILLIS - 200));
     assertThat(isHoldPresent()).isTrue();
@@ -163,7 +178,9 @@ class PurgeScenarioTest {
     cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
     cluster.pollUntil(
         "the log is trimmed",
-        () -> cluster.getNodes(Role.STORAGE).stream().allMatch(node -> node.getHealth().trimOffset() >= endOffset));
+        () ->
+            cluster.getNodes(Role.STORAGE).stream()
+                .allMatch(node -> node.getHealth().trimOffset() >= endOffset));
     cluster.getNodes(Role.READER).forEach(SimulatedNode::kill);
     cluster.getNodes(Role.READER).forEach(SimulatedNode::start);
 
@@ -176,7 +193,10 @@ class PurgeScenarioTest {
   }
 
   private boolean isHoldPresent() {
-    return cluster.waitForResult(client.runReadOnly(view -> view.get(createHold(0)))).value().isPresent();
+    return cluster
+        .waitForResult(client.runReadOnly(view -> view.get(createHold(0))))
+        .value()
+        .isPresent();
   }
 
   private Position putHolds(int holdCount) {
