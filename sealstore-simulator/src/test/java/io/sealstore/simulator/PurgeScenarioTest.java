@@ -1,11 +1,5 @@
 package io.sealstore.simulator;
 
-import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
-import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
-import io.sealstore.protocol.transaction.Priority;
-import io.sealstore.protocol.transaction.ReadSet;
-import io.sealstore.protocol.transaction.Pin;
-import io.sealstore.protocol.transaction.Claim;
 import static io.sealstore.simulator.ExpiryFaults.holdPurges;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -116,6 +116,7 @@ class GatewayTest {
         .layouts()
         .adoptLayout(new Layout(1, 0, 1, 1, log.getSelf(), group, List.of(group), List.of()));
     runMillis(50);
+    answersBarriers = false;
   }
 
   @Test
@@ -326,7 +327,7 @@ class GatewayTest {
 
   @Test
   void refusesReadThatWaitsForBarrierInOutage() {
-    answersBarriers = false;
+
     var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
     sendRequests(
         new ReadRequest(1, NORMAL, selector, List.of()),
@@ -343,7 +344,7 @@ class GatewayTest {
 
   @Test
   void retainsNoRefusedCommitForItsBarrier() {
-    answersBarriers = false;
+
     READER_IDS.forEach(id -> gateway.deliverDisconnect(gateway.getPeer(id)));
     READER_IDS.forEach(id -> network.setIsolated(id, true));
     var reference = new WeakReference<>(sendConditionalCommit());

@@ -44,15 +44,13 @@ final class TablePageRead extends SingleRequest<Result<TablePage>> {
         table,
         cursor.shard(),
         cursor.shardCount(),
-        cursor.resumeToken(),
-        List.of(),
-        0);
+        cursor.resumeToken());
   }
 
   @Override
   protected void handleReply(ClientMessage message) {
     var reply = (TableScanReply) message;
-    policy.acceptSnapshot(reply.snapshot());
+    policy.acceptSnapshot(reply.snapshot(), /* replyPassedMillis= */ 0);
     List<VersionedRecord> records =
         reply.rows().stream()
             .map(row ->

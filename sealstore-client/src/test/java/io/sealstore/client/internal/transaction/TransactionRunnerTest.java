@@ -73,7 +73,9 @@ class TransactionRunnerTest {
     assertThat(first.claim().reads().keyHashes()).containsExactly(SEAT.getHash());
     assertThat(first.claim().writes()).contains(SEAT);
     assertThat(cluster.answerRead(LATER_SNAPSHOT, HELD).selector())
-        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, SNAPSHOT, POSITION).withAttempt(0, first.reservationId()));
+        .isEqualTo(
+            new SnapshotSelector(Mode.AT_LEAST, SNAPSHOT, POSITION)
+                .withAttempt(0, first.reservationId()));
     assertThat(cluster.receiveRequest(UnreserveRequest.class).reservationId())
         .isEqualTo(first.reservationId());
     assertThat(result).isNotDone();
