@@ -17,6 +17,24 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{}', value: 1}
+  - name: clocks disagree, and log time is ahead after their correction
+    interval: 1m
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 1x9
+      - series: 'sealstore_cluster_clock_uncertainty_seconds{job="tickets", instance="a"}'
+        values: 3600x4 0x4
+      - series: 'sealstore_cluster_log_time_lead_seconds{job="tickets", instance="a"}'
+        values: 0x4 3600x4
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="SealstoreClocksDisagree"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="SealstoreLogTimeAhead"}', value: 1}
   - name: one layout server is cut off, and then none answers
     interval: 30s
     input_series:

@@ -43,6 +43,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "'sealstore status' lists a problem and its remedy."
+      - alert: SealstoreClocksDisagree
+        expr: max by (job) (sealstore_cluster_clock_uncertainty_seconds) >= 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Records expire late, because clocks disagree. 'sealstore status' lists them; correct the wrong ones."
+      - alert: SealstoreLogTimeAhead
+        expr: max by (job) (sealstore_cluster_log_time_lead_seconds) >= 3
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Nothing expires and keys with a deadline fail, because log time is ahead of the clocks. Check the clocks, then run 'sealstore reset-time'."
       - alert: SealstoreFrequentEpochChanges
         expr: max by (job) (delta(sealstore_epoch[15m])) > 30
         labels: {severity: warning}

@@ -52,6 +52,7 @@ public final class SealstoreCommand implements IVersionProvider {
           OperationCommands.DeclareLostCommand.class,
           UpgradeCommand.class,
           OperationCommands.AcceptLossCommand.class,
+          ResetTimeCommand.class,
           RecordCommands.Get.class,
           RecordCommands.Put.class,
           RecordCommands.Delete.class,

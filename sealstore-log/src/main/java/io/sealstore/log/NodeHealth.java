@@ -56,6 +56,12 @@ public final class NodeHealth {
   /** Reader: the last offset that it has applied. */
   public long appliedOffset;
 
+  /** Reader: the log time at that offset. */
+  public long logTimeMillis;
+
+  /** The clock of the node at its last heartbeat. */
+  public long wallClockMillis;
+
   /** Reader: the expected size of its shard's next checkpoint. */
   public long checkpointBytes;
 
@@ -131,6 +137,8 @@ public final class NodeHealth {
         disk,
         trimOffset,
         appliedOffset,
+        logTimeMillis,
+        wallClockMillis,
         checkpointBytes,
         isReaderServing,
         isMemoryFull,

@@ -1,7 +1,7 @@
 package io.sealstore.log.client;
 
 /** The wall clocks of the replicas that have confirmed one round of the barrier (rule 13). */
-final class ClockReadings {
+public final class ClockReadings {
   /** Readings that are further apart do not count as the same time. */
   static final long MAX_SPREAD_MILLIS = 100;
 
@@ -14,14 +14,14 @@ final class ClockReadings {
   private int readingCount;
   private int replicaMask;
 
-  ClockReadings(int tolerance, int replicaCount) {
+  public ClockReadings(int tolerance, int replicaCount) {
     this.tolerance = tolerance;
     this.readingsMillis = new long[replicaCount];
     this.replicaIndexes = new int[replicaCount];
   }
 
   /** Ignores all but the first reading of a replica. */
-  void addReading(int replicaIndex, long wallClockMillis) {
+  public void addReading(int replicaIndex, long wallClockMillis) {
     if ((replicaMask & 1 << replicaIndex) != 0) {
       return;
     }
@@ -39,17 +39,17 @@ final class ClockReadings {
     return replicaMask;
   }
 
-  boolean hasQuorum() {
+  public boolean hasQuorum() {
     return readingCount > tolerance;
   }
 
   /** Returns the (f+1)th highest reading, which a correct clock has reached. */
-  long getPassedMillis() {
+  public long getPassedMillis() {
     return readingsMillis[readingCount - 1 - tolerance];
   }
 
   /** Returns the (f+1)th lowest reading, which a correct clock has not exceeded. */
-  long getUpperMillis() {
+  public long getUpperMillis() {
     return readingsMillis[tolerance];
   }
 

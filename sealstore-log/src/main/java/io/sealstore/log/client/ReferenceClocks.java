@@ -18,7 +18,7 @@ import java.util.Set;
  * Checks the clock of a stripe's only replica against those of other failure domains (rule 13).
  * They only widen a round's bounds, so it is safe to extend their readings by the local clock.
  */
-final class ReferenceClocks {
+public final class ReferenceClocks {
   private static final int MIN_REFERENCE_COUNT = 2;
   private static final int MAX_REFERENCE_COUNT = 4;
   private static final long POLL_INTERVAL_MILLIS = 1000;
@@ -67,7 +67,7 @@ final class ReferenceClocks {
       return;
     }
     replicaReading = new Reading(wallClockMillis, localMillis);
-    List<String> nodeIds = selectNodeIds(replicaId);
+    List<String> nodeIds = selectNodeIds(context.getTopology(), replicaId);
     readingsByNodeId.keySet().retainAll(nodeIds);
     readingsByNodeId.values().removeIf(old -> localMillis - old.localMillis() > MAX_AGE_MILLIS);
     boolean needsReplies = !nodeIds.isEmpty() && (hasJumped || ageMillis > MAX_AGE_MILLIS);
@@ -88,25 +88,28 @@ final class ReferenceClocks {
     awaitedReplyCount = 0;
   }
 
-  /** Returns the median of all clocks. Of two medians, it is the one closer to the replica's. */
   long computeMedianMillis(long replicaMillis) {
-    if (readingsByNodeId.size() < MIN_REFERENCE_COUNT) {
-      return replicaMillis;
-    }
     long localMillis = getLocalMillis();
-    long[] sorted = new long[readingsByNodeId.size() + 1];
-    int count = 0;
-    sorted[count++] = replicaMillis;
+    long[] referenceMillis = new long[readingsByNodeId.size()];
+    int index = 0;
     for (Reading reading : readingsByNodeId.values()) {
-      sorted[count++] = reading.extendTo(localMillis);
+      referenceMillis[index++] = reading.extendTo(localMillis);
     }
+    return computeMedianMillis(replicaMillis, referenceMillis);
+  }
+
+  /** Returns the median of all clocks. Of two medians, it is the one closer to the replica's. */
+  public static long computeMedianMillis(long replicaMillis, long[] referenceMillis) {
+    int count = referenceMillis.length + 1;
+    long[] sorted = Arrays.copyOf(referenceMillis, count);
+    sorted[count - 1] = replicaMillis;
     Arrays.sort(sorted);
     return Math.clamp(replicaMillis, sorted[(count - 1) / 2], sorted[count / 2]);
   }
 
   /** Returns one node of each other failure domain, because the nodes of one may share a clock. */
-  private List<String> selectNodeIds(String replicaId) {
-    List<Topology.Node> nodes = context.getTopology().nodes();
+  public static List<String> selectNodeIds(Topology topology, String replicaId) {
+    List<Topology.Node> nodes = topology.nodes();
     Set<String> domains = new HashSet<>();
     nodes.stream()
         .filter(node -> node.id().equals(replicaId))

@@ -21,6 +21,8 @@ import io.sealstore.protocol.Role;
  * @param disk storage: how much log it holds and can hold
  * @param trimOffset storage: lower offsets are trimmed
  * @param appliedOffset reader: the last applied offset
+ * @param logTimeMillis reader: the log time at that offset
+ * @param wallClockMillis the clock of the node when it sent the heartbeat, or 0
  * @param checkpointBytes reader: the expected size of its shard's next checkpoint
  * @param isReaderServing reader: whether it answers reads
  * @param isMemoryFull reader: whether its records exceed its memory limit
@@ -52,6 +54,8 @@ public record Health(
     DiskSpace disk,
     long trimOffset,
     long appliedOffset,
+    long logTimeMillis,
+    long wallClockMillis,
     long checkpointBytes,
     boolean isReaderServing,
     boolean isMemoryFull,
@@ -81,6 +85,8 @@ public record Health(
           0,
           false,
           DiskSpace.UNKNOWN,
+          0,
+          0,
           0,
           0,
           0,
@@ -124,6 +130,8 @@ public record Health(
         disk,
         trimOffset,
         appliedOffset,
+        logTimeMillis,
+        wallClockMillis,
         checkpointBytes,
         isNowServing,
         isMemoryFull,

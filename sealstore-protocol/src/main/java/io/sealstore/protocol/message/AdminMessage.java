@@ -195,6 +195,23 @@ public sealed interface AdminMessage extends Message {
   @WireId(201)
   record CheckpointReply(long requestId, long trimOffset) implements AdminMessage {}
 
+  /**
+   * Asks any one reader to lower log time to the clocks if it is ahead of them (rule 13). Records
+   * that would expire within {@code expireWithinMillis} of the old log time then expire too.
+   */
+  @WireId(204)
+  record ResetTimeRequest(long requestId, long expireWithinMillis) implements AdminMessage {}
+
+  /** Log time before the request, and the bounds of the clocks. A reset has been replayed. */
+  @WireId(205)
+  record ResetTimeReply(
+      long requestId, boolean isReset, long logMillis, long passedMillis, long upperMillis)
+      implements AdminMessage {}
+
+  /** Asks any one reader to add the log time of a backup during its restore (rule 13). */
+  @WireId(206)
+  record ImportTimeRequest(long requestId, byte[] timeState) implements AdminMessage {}
+
   /** Asks the sequencer for the keys that caused the most refusals recently. */
   @WireId(202)
   record HotKeysRequest(long requestId, int maxKeyCount) implements AdminMessage {}
@@ -245,7 +262,7 @@ public sealed interface AdminMessage extends Message {
   @WireId(212)
   record EntryHeaderRequest(long requestId, long offset) implements AdminMessage {}
 
-  /** The kind of an entry and, for a batch, its log time or 0 and the ids of its records. */
+  /** The kind of an entry and, for a batch, its commit time or 0 and the ids of its records. */
   @WireId(213)
   record EntryHeaderReply(long requestId, String kind, long timeMillis, List<RecordId> recordIds)
       implements AdminMessage {

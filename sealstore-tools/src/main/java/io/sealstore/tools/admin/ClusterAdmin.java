@@ -339,9 +339,13 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Completes with the reason of a failure, or empty after any reply but a failure. */
   CompletableFuture<Optional<String>> sendCommand(
       String nodeId, LongFunction<Message> requestFactory) {
-    return client
-        .sendRequest(nodeId, requestFactory, AdminMessage.class, COMMAND_TIMEOUT)
+    return sendRequest(nodeId, requestFactory, AdminMessage.class)
         .handle((_, failure) -> Optional.ofNullable(failure).map(ClusterAdmin::describeFailure));
+  }
+
+  <R extends Message> CompletableFuture<R> sendRequest(
+      String nodeId, LongFunction<Message> requestFactory, Class<R> replyType) {
+    return client.sendRequest(nodeId, requestFactory, replyType, COMMAND_TIMEOUT);
   }
 
   /** Checkpoints all shards through any reader, and returns the trim offset. */
@@ -437,7 +441,7 @@ public final class ClusterAdmin implements AutoCloseable {
         .value();
   }
 
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     return String.valueOf((failure.getCause() == null ? failure : failure.getCause()).getMessage());
   }
 }

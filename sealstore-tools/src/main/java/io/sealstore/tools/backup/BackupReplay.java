@@ -60,6 +60,7 @@ public final class BackupReplay {
   private final Progress progress;
   private int passIndex;
   private long passBytes;
+  private byte[] timeState = {};
 
   public BackupReplay(
       BackupDirectory directory, BackupManifest manifest, Settings settings, Progress progress) {
@@ -87,6 +88,11 @@ public final class BackupReplay {
     var _ = replayPasses(manifest.getLastPosition(), handler, /* ignoresFence= */ true);
   }
 
+  /** Returns the {@linkplain Replayer#exportTimeState log time} of the last pass. */
+  byte[] getTimeState() {
+    return timeState;
+  }
+
   private long replayPasses(long position, PassHandler handler, boolean ignoresFence)
       throws IOException, InterruptedException {
     long[] recordDigests = new long[manifest.segments().size()];
@@ -108,6 +114,11 @@ public final class BackupReplay {
           if (passIndex == passCount - 1) {
             checkDigest("recordDigest", recordDigests[index], expected.recordDigest());
           }
+        }
+        timeState = replayer.exportTimeState();
+        if (!ignoresFence) {
+          // Hides the expired records, which the takeover of a restore must remove like the others.
+          store.setLogTime(position, replayer.getLogTime());
         }
         if (!replayer.isFenced() || ignoresFence) {
           recordCount += store.getRecordCount();

@@ -6,6 +6,7 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.LogTimeAdmin;
 import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
 import io.sealstore.tools.bulk.Progress;
@@ -92,6 +93,7 @@ public final class Restore {
                 watcher.releaseLease();
                 advanceOffsets(admin, writer, startOffset);
                 lastWritePosition.set(writer.changeFence(-basePosition).value());
+                new LogTimeAdmin(admin, ADMIN_TIMEOUT).importTimeState(replay.getTimeState());
               }
               writeRecords(store.openCursor(buckets), writer);
             });

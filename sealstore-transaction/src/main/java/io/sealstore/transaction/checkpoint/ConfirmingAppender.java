@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Appends an entry, again after each loss, until this reader replays it from the released log. */
-final class ConfirmingAppender {
+public final class ConfirmingAppender {
   private static final byte[] NO_FILTER_INPUT = {};
 
   /** Receives the position of one released copy of an entry. Other copies may exist. */
-  interface Listener {
+  public interface Listener {
     void handleReleased(long epoch, long offset);
   }
 
@@ -65,11 +65,11 @@ final class ConfirmingAppender {
   private final LogAppender appender;
   private final List<PendingAppend> appends = new ArrayList<>();
 
-  ConfirmingAppender(LogAppender appender) {
+  public ConfirmingAppender(LogAppender appender) {
     this.appender = appender;
   }
 
-  void startAppend(byte[] entry, Listener listener) {
+  public void startAppend(byte[] entry, Listener listener) {
     var append = new PendingAppend(entry, listener);
     appends.add(append);
     appender.startAppend(append);
@@ -80,7 +80,7 @@ final class ConfirmingAppender {
   }
 
   /** Returns whether the entry is a pending one. A position has one candidate entry (rule 1). */
-  boolean handleEntry(long epoch, long offset) {
+  public boolean handleEntry(long epoch, long offset) {
     for (int index = 0; index < appends.size(); index++) {
       PendingAppend append = appends.get(index);
       if (append.epoch == epoch && append.offset == offset) {
@@ -93,7 +93,7 @@ final class ConfirmingAppender {
     return false;
   }
 
-  void recordAppliedOffset(long offset) {
+  public void recordAppliedOffset(long offset) {
     appender.recordAppliedOffset(offset);
   }
 

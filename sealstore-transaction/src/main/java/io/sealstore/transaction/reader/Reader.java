@@ -46,6 +46,7 @@ public final class Reader {
   private final MemoryReclaimer memory;
   private final MemoryGuard memoryGuard;
   private final DigestAuditor auditor;
+  private final LogTimeService timeService;
   private ShardState state;
   private boolean isServing;
   private long purgeLagMillis;
@@ -72,6 +73,7 @@ public final class Reader {
     var tags = new TagRange(shard.buckets().from(), shard.buckets().to());
     var fetcher = new EntryFetcher(context);
     new LogInspectionService(environment, releases, fetcher, () -> state);
+    this.timeService = new LogTimeService(context, () -> state);
     var listener = new LogListener();
     this.tailer = new LogTailer(context, releases, fetcher, tags, listener);
     this.checkpoints =
@@ -155,7 +157,9 @@ public final class Reader {
             && state.isReadable()
             && appliedOffset + 1 >= releases.getTrimOffset()
             && lagMonitor.updateLag(appliedOffset + 1, releases.getEndOffset());
+    timeService.recordAppliedOffset(appliedOffset);
     context.health().appliedOffset = appliedOffset;
+    context.health().logTimeMillis = state.getReplayer().getLogTime().millis();
     context.health().isReaderServing = isServing;
     context.health().isMemoryFull = memory.isMemoryFull() || memoryGuard.isStopped();
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
@@ -253,6 +257,7 @@ public final class Reader {
       }
       if (kind != EntryKind.BATCH) {
         checkpoints.handleEntry(epoch, offset, entry);
+        timeService.handleEntry(epoch, offset);
       }
     }
 

@@ -40,6 +40,8 @@ public final class AccessPolicy {
           entry(AdminMessage.AcceptLossRequest.class, ADMIN),
           entry(AdminMessage.DrainRequest.class, ADMIN),
           entry(AdminMessage.ReloadRequest.class, ADMIN),
+          entry(AdminMessage.ResetTimeRequest.class, ADMIN),
+          entry(AdminMessage.ImportTimeRequest.class, ADMIN),
           entry(AdminMessage.RestartRequest.class, ADMIN),
           entry(AdminMessage.DigestRequest.class, ADMIN),
           entry(AdminMessage.OutcomeRequest.class, ADMIN),

@@ -67,6 +67,7 @@ public final class HeartbeatSender {
   }
 
   private Heartbeat createHeartbeat(long probeId) {
+    context.health().wallClockMillis = environment.getWallClockMillis();
     return new Heartbeat(
         environment.getSelf(),
         cluster.getLayout().epoch(),

@@ -1,0 +1,69 @@
+package io.sealstore.tools.admin;
+
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
+import io.sealstore.protocol.message.AdminMessage.ImportTimeRequest;
+import io.sealstore.protocol.message.AdminMessage.ResetTimeReply;
+import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
+import io.sealstore.protocol.message.Message;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
+
+/** Changes log time through any serving reader (rule 13). Both requests can be repeated safely. */
+public final class LogTimeAdmin {
+  private final ClusterAdmin admin;
+  private final Duration timeout;
+
+  public LogTimeAdmin(ClusterAdmin admin, Duration timeout) {
+    this.admin = admin;
+    this.timeout = timeout;
+  }
+
+  /** Lowers log time to that of the clocks, and changes nothing unless it is ahead of them. */
+  public ResetTimeReply resetTime(Duration expireWithin) throws IOException, InterruptedException {
+    return sendToReader(
+        id -> new ResetTimeRequest(id, expireWithin.toMillis()), ResetTimeReply.class);
+  }
+
+  /** Continues the log time of a backup. The fence of its restore must be set. */
+  public void importTimeState(byte[] timeState) throws IOException, InterruptedException {
+    // An incomplete restore of another backup may have left a log time that is ahead.
+    var _ = resetTime(Duration.ZERO);
+    var _ = sendToReader(id -> new ImportTimeRequest(id, timeState), AdminSuccess.class);
+  }
+
+  private <R extends Message> R sendToReader(
+      LongFunction<Message> requestFactory, Class<R> replyType)
+      throws IOException, InterruptedException {
+    List<R> replies = new ArrayList<>();
+    Polling.waitUntil(
+        timeout,
+        () -> {
+          String reason = "no reader is serving";
+          for (String nodeId : listServingReaderIds()) {
+            try {
+              replies.add(admin.sendRequest(nodeId, requestFactory, replyType).join());
+              return Optional.empty();
+            } catch (CompletionException e) {
+              reason = "node=" + nodeId + ": " + ClusterAdmin.describeFailure(e);
+            }
+          }
+          return Optional.of(reason);
+        });
+    return replies.getFirst();
+  }
+
+  private List<String> listServingReaderIds() {
+    return admin.fetchNewestStatus().stream()
+        .flatMap(status -> status.nodes().stream())
+        .filter(NodeStatus::isUp)
+        .filter(node -> node.health().isReaderServing())
+        .map(node -> node.member().nodeId())
+        .toList();
+  }
+}
