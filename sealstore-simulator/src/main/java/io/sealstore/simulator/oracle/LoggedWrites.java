@@ -28,6 +28,9 @@ final class LoggedWrites implements MutationSink {
       int valueSize,
       long expiryMillis) {
     Key key = MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
+    if (key.isCounter()) {
+      return;
+    }
     expiryTimes.put(new Write(position, key), expiryMillis);
     if (valueSize != EXPIRE && !Key.isInSystemTable(bytes, prefixOffset)) {
       otherWriteCounts.merge(position, 1, Integer::sum);

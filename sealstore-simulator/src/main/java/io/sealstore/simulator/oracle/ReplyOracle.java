@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.PurgeRequest;
 import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
@@ -34,9 +35,11 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Checks each value, verdict and digest that a reader or a gateway sends against the true log. */
 public final class ReplyOracle {
@@ -48,6 +51,7 @@ public final class ReplyOracle {
   private final Map<Long, List<Condition>> conditionsById = new HashMap<>();
   private final Map<Long, Long> barrierOffsets = new HashMap<>();
   private final Map<Long, TransactionRecord> commits = new HashMap<>();
+  private final Set<Long> purgeRequestIds = new HashSet<>();
   private final Map<ShardOffset, Long> recordDigests = new HashMap<>();
 
   public ReplyOracle(LogOracle log, VerdictOracle verdicts) {
@@ -72,7 +76,9 @@ public final class ReplyOracle {
         }
         verdicts.observeRequest(request);
       }
-      case CommitReply reply -> checkOutcome(reply);
+      case PurgeRequest request -> purgeRequestIds.add(request.requestId());
+      case CommitReply reply when !purgeRequestIds.contains(reply.requestId()) ->
+          checkOutcome(reply);
       case CloseKeyRequest request -> verdicts.observeClosure(request);
       case Verdicts batch ->
           SAME_PREFIX.check(
