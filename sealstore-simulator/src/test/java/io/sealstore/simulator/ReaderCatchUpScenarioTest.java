@@ -503,7 +503,8 @@ class ReaderCatchUpScenarioTest {
                     Key.of("hold", "section", "s" + index),
                     new byte[1],
                     Duration.ofMillis(20L * index + 1))));
-    expiryMessages.setDelay(deleteDelay.toNanos());
+    expiryMessages.releaseMessages();
+    ExpiryFaults.holdPurges(cluster).setDelay(deleteDelay.toNanos());
     cluster.runFor(Duration.ofSeconds(4));
   }
 
