@@ -48,7 +48,6 @@ final class PurgeScheduler {
   private static final class Purge {
     final List<DueRecord> records;
     final long dueMillis;
-    int sentKeyCount;
     @Nullable Peer gateway;
     long deadlineNanos;
 
@@ -88,7 +87,7 @@ final class PurgeScheduler {
     this.purgedCounter =
         environment
             .getMetrics()
-            .getCounter("reader_expired_records", "Expired records that this reader has purged");
+            .getCounter("reader_expired_records", "Records of this reader's purges that are gone");
     environment.scheduleRepeatedly(ROUND_INTERVAL_NANOS, () -> isRoundDue = true);
     environment.addMessageHandler(CommitReply.class, (_, reply) -> handleReply(reply));
     environment.addMessageHandler(Refusal.class, (_, refusal) -> handleRefusal(refusal));
@@ -150,7 +149,9 @@ final class PurgeScheduler {
       if (purge.resultPosition == UNANSWERED) {
         pollNanosByGateway.remove(purge.gateway); // Its next poll makes it the last choice.
       }
+      int recordCount = purge.records.size();
       purge.records.removeIf(record -> !state.getStore().isStored(record));
+      purgedCounter.add(recordCount - purge.records.size());
       if (!purge.records.isEmpty()) {
         incomplete.add(purge);
       }
@@ -168,7 +169,6 @@ final class PurgeScheduler {
             .limit(KEYS_PER_PURGE)
             .toList();
     long requestId = environment.createRequestId();
-    purge.sentKeyCount = keys.size();
     purge.gateway = keys.isEmpty() ? null : findGateway();
     purge.deadlineNanos = environment.getNanoTime() + Timing.MAX_LAG_NANOS;
     purge.resultPosition = purge.gateway == null ? 0 : UNANSWERED;
@@ -184,9 +184,7 @@ final class PurgeScheduler {
       return;
     }
     purge.resultPosition = reply.outcome().position();
-    if (reply.outcome().verdict() == Verdict.COMMITTED) {
-      purgedCounter.add(purge.sentKeyCount);
-    } else {
+    if (reply.outcome().verdict() != Verdict.COMMITTED) {
       // For any replica but the first, the likely cause is that an earlier one purges too.
       pausePurges(getReplicaDelayNanos());
     }
