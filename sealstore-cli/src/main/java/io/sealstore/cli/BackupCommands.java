@@ -53,8 +53,8 @@ final class BackupCommands {
       var report =
           new BackupReport(
               generations.getLast().manifest().clusterId(),
-              ranges.getFirst().firstPosition(),
-              ranges.getLast().lastPosition(),
+              ranges.isEmpty() ? 0 : ranges.getFirst().firstPosition(),
+              ranges.isEmpty() ? 0 : ranges.getLast().lastPosition(),
               ranges,
               generations.stream()
                   .mapToLong(generation -> generation.manifest().getSizeBytes())
@@ -66,7 +66,11 @@ final class BackupCommands {
               .formatted(
                   report.sizeBytes(),
                   isVerified ? "verified" : "not verified",
-                  ranges.stream().map(range -> "\n  " + range).collect(Collectors.joining())));
+                  ranges.isEmpty()
+                      ? " nothing, because it ends in an incomplete restore"
+                      : ranges.stream()
+                          .map(range -> "\n  " + range)
+                          .collect(Collectors.joining())));
     }
   }
 

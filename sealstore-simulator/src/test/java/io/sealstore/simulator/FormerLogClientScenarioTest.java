@@ -277,15 +277,15 @@ class FormerLogClientScenarioTest {
   void refusesReusedPositionsThatAreStoredWithTheirLogId() {
     createLogAnew(0);
     Consumer<WriteOperations> writer = writes -> writes.put(SEAT, new byte[1]);
+    AsyncSealstoreClient formerClient = cluster.connectClient().getApi();
     Position position =
-        cluster.waitForResult(client.commitConditionally(OPTIONS, List.of(), writer)).position();
-    long logId = client.getLogId();
+        cluster
+            .waitForResult(formerClient.commitConditionally(OPTIONS, List.of(), writer))
+            .position();
+    long logId = formerClient.getLogId();
     createLogAnew(0);
-    assertThat(
-            cluster
-                .waitForResult(client.commitConditionally(OPTIONS, List.of(), writer))
-                .position())
-        .isEqualTo(position);
+    var commit = cluster.connectClient().getApi().commitConditionally(OPTIONS, List.of(), writer);
+    assertThat(cluster.waitForResult(commit).position()).isEqualTo(position);
     List<Function<AsyncSealstoreClient, CompletableFuture<?>>> calls =
         List.of(
             caller -> caller.readChanges(OPTIONS, position, Set.of()),
@@ -300,7 +300,8 @@ class FormerLogClientScenarioTest {
       assertThat(waitForFailure(result, NotAppliedException.class))
           .hasMessageContaining("logId=" + logId);
       cluster.waitForResult(
-          call.apply(cluster.connectClient().getApi().createClientForLog(client.getLogId())));
+          call.apply(
+              cluster.connectClient().getApi().createClientForLog(cluster.getLayout().logId())));
     }
   }
 

@@ -323,6 +323,7 @@ class BackupSeriesTest {
     Files.write(getGeneration(2).resolve("log-000000"), new byte[0]);
     Path undeletableFile = getGeneration(3).resolve("checkpoint");
     Files.createDirectories(undeletableFile.resolve("child"));
+    Files.createFile(getGeneration(3).resolve("unfinished"));
 
     // It applies the retention, and then fails to delete the incomplete generation.
     runBackupWithZeroRetention().assertFailure(undeletableFile.toString());
@@ -427,6 +428,7 @@ class BackupSeriesTest {
     waitUntilCovered(putSeat(source, "d", 1));
     stopBackups();
     Files.createFile(Files.createDirectory(getGeneration(3)).resolve("checkpoint"));
+    Files.createFile(getGeneration(3).resolve("unfinished"));
     runCommand("verify-backup", "--from", series).assertSuccess();
     Files.delete(getGeneration(2).resolve("manifest"));
 

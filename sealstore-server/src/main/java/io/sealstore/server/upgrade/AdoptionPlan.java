@@ -189,17 +189,6 @@ public final class AdoptionPlan {
   }
 
   private Layout assignLogId(Layout stored) {
-    return stored.isBootstrapped()
-        ? new Layout(
-            stored.epoch(),
-            stored.tolerance(),
-            stored.startOffset(),
-            stored.trimOffset(),
-            stored.sequencer(),
-            stored.layoutServers(),
-            stored.stripes(),
-            stored.sealedSegments(),
-            logId)
-        : stored;
+    return stored.isBootstrapped() ? stored.withLogId(logId) : stored;
   }
 }

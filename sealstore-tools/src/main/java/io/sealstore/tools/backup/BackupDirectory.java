@@ -52,7 +52,8 @@ public record BackupDirectory(Path path) {
               : "directory=" + path + " holds no backup");
     }
     if (!hasManifest()) {
-      throw new DamagedManifestException(file, "is missing");
+      throw new DamagedManifestException(
+          file, "is missing: it was lost, or a backup of a version before 0.4.0 was interrupted");
     }
     byte[] bytes;
     try {

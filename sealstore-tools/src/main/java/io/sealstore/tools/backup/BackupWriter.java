@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,30 @@ final class BackupWriter implements Closeable {
     } catch (IOException | InterruptedException | RuntimeException e) {
       log.close();
       throw e;
+    }
+  }
+
+  /** Compares the last entry of a backup with the log's, unless the log has trimmed it. */
+  static void checkLastEntry(
+      ClientConfig config, BackupDirectory directory, BackupManifest manifest)
+      throws IOException, InterruptedException {
+    long lastOffset = manifest.getLastOffset();
+    if (lastOffset < Layout.FIRST_OFFSET) {
+      return;
+    }
+    var isFirstEntry = new AtomicBoolean(true);
+    try (var log = new LogConnection(config, manifest.logId())) {
+      log.startCopy(
+          lastOffset,
+          BATCH_TAGS,
+          (offset, entry) -> {
+            if (isFirstEntry.getAndSet(false)) {
+              checkFingerprint(directory, manifest, offset, computeFingerprint(entry));
+            }
+          });
+      log.waitForOffset(lastOffset);
+    } catch (LogConnection.TrimmedException _) {
+      // The log id and the witness identify the log.
     }
   }
 

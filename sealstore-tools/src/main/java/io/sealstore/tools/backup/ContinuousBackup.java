@@ -168,6 +168,7 @@ public final class ContinuousBackup {
       // The deletions follow the checks, and precede the first write because the disk may be full.
       if (newest != null) {
         end.checkLog(newest.directory(), newest.manifest(), config.cluster().clusterId());
+        BackupWriter.checkLastEntry(config, newest.directory(), newest.manifest());
         deleteObsoleteGenerations(newest.manifest().lastTimeMillis(), newest.manifest().summary());
       }
       series.deleteIncompleteGenerations();

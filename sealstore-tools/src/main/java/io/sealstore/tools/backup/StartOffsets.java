@@ -48,7 +48,7 @@ final class StartOffsets {
     return offset;
   }
 
-  static long convertToOffset(Instant time) {
+  private static long convertToOffset(Instant time) {
     return Duration.between(ORIGIN, time).toMillis() * OFFSETS_PER_MILLISECOND;
   }
 }

@@ -185,13 +185,14 @@ public final class BulkWriter implements AutoCloseable {
       }
       conflictKeys.add(record.key());
     }
-    CompletableFuture<?> reads = transaction.addConflictKeys(conflictKeys);
+    // A fence refuses reads, and itself aborts a batch that arrives late.
     if (fenceValue == 0) {
+      CompletableFuture<?> reads = transaction.addConflictKeys(conflictKeys);
       return setCounters(transaction, counters).thenCombine(reads, (isSet, _) -> isSet);
     }
     counters.forEach((name, value) -> transaction.addToCounter(name, value, Long.MIN_VALUE));
     transaction.addToCounter(RestoreFence.COUNTER_NAME, 0, fenceValue, fenceValue);
-    return reads.thenApply(_ -> true);
+    return CompletableFuture.completedFuture(true);
   }
 
   private static void putRecords(WriteOperations writes, List<BulkRecord> records) {
