@@ -2,7 +2,6 @@ package io.sealstore.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -33,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
+/** Rule 13: no old, minority or missing clock reading decides an expiry time or a commit time. */
 class ClusterTimeScenarioTest {
   private static final Key HOLD = Key.of("hold", "1");
   private static final Duration TIME_TO_LIVE = Duration.ofSeconds(4);
@@ -42,7 +41,7 @@ class ClusterTimeScenarioTest {
   private static final Duration OUTAGE = Duration.ofSeconds(5);
   private static final List<Role> LOG_ROLES = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
 
-  private final List<Long> logTimeErrors = new ArrayList<>();
+  private final List<Long> commitTimeErrors = new ArrayList<>();
   private SimulatedCluster cluster;
   private AsyncSealstoreClient client;
 
@@ -81,7 +80,7 @@ class ClusterTimeScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void writesCurrentLogTimeAfterPauseOfGateway(boolean isSuspension) {
+  void writesCurrentCommitTimeAfterPauseOfGateway(boolean isSuspension) {
     startCluster(/* spareCount= */ 0);
     commitWithoutExpiry();
     SimulatedProcess gateway = getProcess("gateway-0");
@@ -98,11 +97,11 @@ class ClusterTimeScenarioTest {
     replies.releaseMessages();
     cluster.waitForResult(commit);
 
-    assertCurrentLogTimes();
+    assertCurrentCommitTimes();
   }
 
   @Test
-  void refusesTimeToLiveAndWritesLogTimeWithMinorityOfLayoutServers() {
+  void keepsTimeWithMinorityOfLayoutServers() {
     startCluster(/* spareCount= */ 0);
     setClockError("layout-0", CLOCK_ERROR.negated());
     setClockError("gateway-0", CLOCK_ERROR.negated());
@@ -110,9 +109,10 @@ class ClusterTimeScenarioTest {
         cluster.getNetwork().blockLinks(List.of("gateway-0"), List.of("layout-1", "layout-2"));
     restartNode("gateway-0");
 
-    assertThatThrownBy(this::commitHold).hasMessageContaining("clocks");
+    commitHold();
+    assertExpiresOnTime();
     commitWithoutExpiry();
-    assertCurrentLogTimes();
+    assertCurrentCommitTimes();
 
     repair.run();
     commitHold();
@@ -132,13 +132,13 @@ class ClusterTimeScenarioTest {
     commitHold();
 
     assertExpiresOnTime();
-    assertCurrentLogTimes();
+    assertCurrentCommitTimes();
   }
 
-  /** Only the gateway's own clock is right among those that answer. */
+  /** Nothing shows which of the two clocks is right, so the hold is late by the error at most. */
   @ParameterizedTest
   @CsvSource({"-1, false", "-1, true", "1, false"})
-  void keepsTimeOnThreeHostsWithOneDownAndOneWrongClock(int sign, boolean isHostDownFirst) {
+  void expiresLateOnThreeHostsWithOneDownAndOneWrongClock(int sign, boolean isHostDownFirst) {
     startThreeHosts();
     if (isHostDownFirst) {
       cluster.getNode("node-2").kill();
@@ -153,13 +153,25 @@ class ClusterTimeScenarioTest {
     cluster.getNode("node-0").resume();
     cluster.runFor(OUTAGE);
 
+    assertWritesNoCommitTime();
+    commitHold();
+    long dueMillis = cluster.getSimulation().getWallClockMillis() + TIME_TO_LIVE.toMillis();
+    cluster.runFor(TIME_TO_LIVE.minusMillis(100));
+
+    var hold = cluster.waitForResult(client.runReadOnly(tx -> tx.getRecord(HOLD))).value();
+    assertThat(hold.orElseThrow().expiryTime().orElseThrow().toEpochMilli() - dueMillis)
+        .isBetween(-100L, MAX_LATENESS.toMillis() + (sign > 0 ? CLOCK_ERROR.toMillis() : 0));
+    cluster.getNode("node-2").start();
+    cluster.runFor(OUTAGE);
+    assertThat(hasHold()).isEqualTo(sign > 0);
+    commitTimeErrors.clear();
     commitHold();
     assertExpiresOnTime();
-    assertCurrentLogTimes();
+    assertCurrentCommitTimes();
   }
 
   @Test
-  void writesNoLogTimeAfterRestartBetweenTwoClocksThatDisagree() {
+  void writesNoCommitTimeAfterRestartBetweenTwoClocksThatDisagree() {
     startThreeHosts();
     cluster.getNode("node-2").kill();
     setClockError("node-1", CLOCK_ERROR.negated());
@@ -169,45 +181,45 @@ class ClusterTimeScenarioTest {
 
     long startMillis = cluster.getSimulation().getWallClockMillis();
     commitWithoutExpiry();
-    assertThat(logTimeErrors).isNotEmpty().allMatch(errorMillis -> errorMillis <= -startMillis);
+    assertThat(commitTimeErrors).isNotEmpty().allMatch(errorMillis -> errorMillis <= -startMillis);
 
     cluster.getNode("node-2").start();
     cluster.runFor(OUTAGE);
-    logTimeErrors.clear();
+    commitTimeErrors.clear();
     commitWithoutExpiry();
-    assertCurrentLogTimes();
+    assertCurrentCommitTimes();
   }
 
   @Test
-  void writesNoWrongLogTimeAfterRestartOnSlowHostWithMostProcesses() {
+  void writesNoWrongCommitTimeAfterRestartOnSlowHostWithMostProcesses() {
     startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "node-1");
 
-    assertRestartedGatewayWritesNoLogTime("node-2", List.of("node-1", "gateway", "reader"));
+    assertRestartedGatewayWritesNoCommitTime("node-2", List.of("node-1", "gateway", "reader"));
   }
 
   @Test
-  void writesNoWrongLogTimeAfterRestartIfTwoSlowClocksOfFiveAnswerFirst() {
+  void writesNoWrongCommitTimeAfterRestartIfTwoSlowClocksOfFiveAnswerFirst() {
     startLogHostsAndGateway(/* tolerance= */ 2, /* gatewayDomain= */ "node-1");
     delayClockReplies(List.of("node-3"));
 
-    assertRestartedGatewayWritesNoLogTime(
+    assertRestartedGatewayWritesNoCommitTime(
         "node-4", List.of("node-0", "node-1", "gateway", "reader"));
   }
 
-  private void assertRestartedGatewayWritesNoLogTime(String deadId, List<String> slowIds) {
+  private void assertRestartedGatewayWritesNoCommitTime(String deadId, List<String> slowIds) {
     slowIds.forEach(nodeId -> setClockError(nodeId, CLOCK_ERROR.negated()));
     cluster.getNode(deadId).kill();
     cluster.runFor(OUTAGE);
     restartNode("gateway");
     cluster.runFor(OUTAGE);
 
-    assertWritesNoLogTime();
+    assertWritesNoCommitTime();
   }
 
-  private void assertWritesNoLogTime() {
+  private void assertWritesNoCommitTime() {
     long startMillis = cluster.getSimulation().getWallClockMillis();
     commitWithoutExpiry();
-    assertThat(logTimeErrors).isNotEmpty().allMatch(errorMillis -> errorMillis <= -startMillis);
+    assertThat(commitTimeErrors).isNotEmpty().allMatch(errorMillis -> errorMillis <= -startMillis);
   }
 
   @Test
@@ -226,11 +238,11 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  void writesNoPastLogTimeAfterSuspensionOfOneOfTwoHosts() {
+  void writesNoPastCommitTimeAfterSuspensionOfOneOfTwoHosts() {
     startThreeHosts();
     suspendFirstOfTwoHosts(/* onSuspension= */ () -> {});
 
-    assertWritesNoLogTime();
+    assertWritesNoCommitTime();
   }
 
   @Test
@@ -418,7 +430,7 @@ class ClusterTimeScenarioTest {
             ClusterSpec.of(tolerance, 1, 1, 0)
                 .withSettings(NodeSettings.DEFAULT)
                 .withTopology(new Topology("simulated", tolerance, 1, 1, nodes)));
-    cluster.getNetwork().observeSends(this::recordLogTime);
+    cluster.getNetwork().observeSends(this::recordCommitTime);
     client = cluster.connectClient().getApi();
   }
 
@@ -432,7 +444,7 @@ class ClusterTimeScenarioTest {
     commitHold();
 
     assertExpiresOnTime();
-    assertCurrentLogTimes();
+    assertCurrentCommitTimes();
   }
 
   @Test
@@ -494,7 +506,7 @@ class ClusterTimeScenarioTest {
     commitHold();
     // Each reader that is down delays expiry by 1 s.
     assertExpiresWithin(MAX_LATENESS.plusSeconds(2));
-    assertCurrentLogTimes();
+    assertCurrentCommitTimes();
   }
 
   private void assertLayoutServerDecidesExpiryAtToleranceZero(String gatewayDomain) {
@@ -529,12 +541,12 @@ class ClusterTimeScenarioTest {
     cluster =
         SimulatedCluster.startCluster(
             1, spec.withTopology(new Topology(topology.clusterId(), 1, 1, 1, nodes)));
-    cluster.getNetwork().observeSends(this::recordLogTime);
+    cluster.getNetwork().observeSends(this::recordCommitTime);
     client = cluster.connectClient().getApi();
     cluster.runFor(Duration.ofSeconds(1));
   }
 
-  private void recordLogTime(Transmission sent) {
+  private void recordCommitTime(Transmission sent) {
     byte[] entry =
         switch (sent.message()) {
           case Write write -> write.entry();
@@ -542,13 +554,13 @@ class ClusterTimeScenarioTest {
           default -> null;
         };
     if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
-      logTimeErrors.add(
+      commitTimeErrors.add(
           BatchEntry.readTimeMillis(entry) - cluster.getSimulation().getWallClockMillis());
     }
   }
 
-  private void assertCurrentLogTimes() {
-    assertThat(logTimeErrors)
+  private void assertCurrentCommitTimes() {
+    assertThat(commitTimeErrors)
         .isNotEmpty()
         .allSatisfy(errorMillis -> assertThat(errorMillis).isBetween(-MAX_LATENESS.toMillis(), 0L));
   }

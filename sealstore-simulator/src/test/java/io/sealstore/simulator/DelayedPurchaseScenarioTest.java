@@ -13,7 +13,6 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
-import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
@@ -88,13 +87,21 @@ class DelayedPurchaseScenarioTest {
     cluster.runFor(Duration.ofSeconds(1));
     holdTicksAndPurges(cluster);
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
+    long expiryMillis =
+        cluster
+            .waitForResult(client.runReadOnly(view -> view.getRecord(PRESALE)))
+            .value()
+            .orElseThrow()
+            .expiryTime()
+            .orElseThrow()
+            .toEpochMilli();
     long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
     var purchase =
         new TransactionRecord(
             new TransactionId(1, 0, 1),
             snapshot,
             snapshot,
-            new ReadSet(new long[] {PRESALE.getHash()}, List.of()),
+            new ReadSet(new long[] {PRESALE.getHash()}, List.of()).limitValidUntil(expiryMillis),
             List.of(Mutation.ofPut(TICKET, new byte[1])),
             List.of());
     cluster.runFor(Duration.ofSeconds(3));
@@ -109,7 +116,6 @@ class DelayedPurchaseScenarioTest {
         .isEmpty();
   }
 
-  /** The readers swept all the while, but the hold was not written after those ticks. */
   @Test
   void sellsNothingOnOverdueHoldThatReadersHaveJustReplayed() {
     cluster.getNode("reader-1").kill();
@@ -119,9 +125,7 @@ class DelayedPurchaseScenarioTest {
         cluster
             .getNetwork()
             .holdMessages(sent ->
-                !(sent.message() instanceof Confirm)
-                    && !sent.senderId().startsWith("gateway")
-                    && sent.receiverId().startsWith("reader"));
+                !sent.senderId().startsWith("gateway") && sent.receiverId().startsWith("reader"));
     var _ =
         client.commitConditionally(
             TransactionOptions.DEFAULT,

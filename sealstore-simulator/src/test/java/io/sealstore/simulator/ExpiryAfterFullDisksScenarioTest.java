@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A hold becomes overdue while the disks refuse its delete, and then their space returns. */
+/** A hold becomes overdue while the disks refuse ticks, and then their space returns. */
 class ExpiryAfterFullDisksScenarioTest {
   private static final Key HOLD = Key.of("hold", "seat");
   private static final Key UNSOLD = Key.of("unsold", "seat");
@@ -39,6 +39,7 @@ class ExpiryAfterFullDisksScenarioTest {
           1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
 
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+  private long holdExpiryMillis;
 
   @Test
   void commitsNoNewPurchaseOnOverdueHold() {
@@ -46,7 +47,7 @@ class ExpiryAfterFullDisksScenarioTest {
   }
 
   @Test
-  void commitsNoPurchaseAtGatewayWithoutReportOfSuspension() {
+  void commitsNoPurchaseAtGatewayWithoutReportOfDueRecord() {
     cluster
         .getNetwork()
         .holdMessages(sent ->
@@ -89,7 +90,7 @@ class ExpiryAfterFullDisksScenarioTest {
             new TransactionId(1, 0, 1),
             snapshot,
             snapshot,
-            new ReadSet(new long[] {HOLD.getHash()}, List.of()),
+            new ReadSet(new long[] {HOLD.getHash()}, List.of()).limitValidUntil(holdExpiryMillis),
             List.of(Mutation.ofPut(TICKET, new byte[1])),
             List.of());
     List<Object> messages = new ArrayList<>();
@@ -212,9 +213,17 @@ class ExpiryAfterFullDisksScenarioTest {
     cluster.runFor(Duration.ofSeconds(2));
   }
 
-  /** Returns the rule that delays the sweeps, 500 ms after the space has returned. */
+  /** Returns the rule that delays ticks and purges, 500 ms after the space has returned. */
   private MessageRule recoverDisksWithOverdueHold() {
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    holdExpiryMillis =
+        cluster
+            .waitForResult(client.runReadOnly(view -> view.getRecord(HOLD)))
+            .value()
+            .orElseThrow()
+            .expiryTime()
+            .orElseThrow()
+            .toEpochMilli();
     cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
     cluster.runFor(Duration.ofSeconds(5));
     MessageRule ticks = holdTicksAndPurges(cluster);

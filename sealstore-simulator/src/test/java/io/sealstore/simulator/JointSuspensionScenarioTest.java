@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The cluster of spec/clock_model.pml: node-2 is down, and all others but node-0 are suspended. */
+/** One host of the log is down, and all others but node-0 are suspended. */
 class JointSuspensionScenarioTest {
   private static final Key HOLD = Key.of("hold", "1");
   private static final Duration TIME_TO_LIVE = Duration.ofSeconds(4);
@@ -53,7 +53,7 @@ class JointSuspensionScenarioTest {
     assertThat(hasHold()).isFalse();
   }
 
-  /** The two remaining layout servers differ by too much to decide a round. */
+  /** The clocks of the two remaining replicas differ by too much to agree. */
   @Test
   void keepsTimeToLiveIfSuspensionFollowsUndecidedRounds() {
     cluster.getNetwork().getHost("node-1").setWallClockError(Duration.ofMillis(-200));
@@ -216,7 +216,7 @@ class JointSuspensionScenarioTest {
   }
 
   @Test
-  void expiresHoldOnTimeAfterRestartOfLayoutServerWithKnownClockError() {
+  void expiresHoldOnTimeOnceThirdClockOutvotesWrongOneAgain() {
     cluster.getNode("node-2").start();
     cluster.getNetwork().getHost("node-0").setWallClockError(Duration.ofHours(1));
     cluster.runFor(Duration.ofSeconds(10));
@@ -227,6 +227,9 @@ class JointSuspensionScenarioTest {
     cluster.getNode("node-0").start();
     cluster.runFor(Duration.ofSeconds(10));
 
+    checkTimeToLive(/* silence= */ Duration.ZERO);
+    cluster.getNode("node-2").start();
+    cluster.runFor(Duration.ofSeconds(5));
     checkTimeToLive(/* silence= */ Duration.ZERO);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(hasHold()).isFalse();

@@ -422,7 +422,7 @@ class OverdueExpiryScenarioTest {
       writes.put(PRESALE, new byte[1]);
       writes.put(TICKET, new byte[1], Duration.ofSeconds(1));
     });
-    holdTicksAndPurges(cluster);
+    ExpiryFaults.holdPurges(cluster);
     cluster.runFor(Duration.ofSeconds(3));
     List<Key> keys = new ArrayList<>();
 

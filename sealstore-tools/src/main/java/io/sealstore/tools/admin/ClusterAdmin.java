@@ -33,7 +33,6 @@ import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.tools.warmup.WarmUp;
-import io.sealstore.transaction.time.ClockSources;
 import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;

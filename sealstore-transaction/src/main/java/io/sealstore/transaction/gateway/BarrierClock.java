@@ -72,9 +72,13 @@ final class BarrierClock {
   BatchStamp createStamp() {
     BarrierTime time = barrier.getTime();
     long commitMillis =
-        Math.max(time.passedMillis(), extendTime(roundTime.passedMillis(), roundEndNanos));
+        Math.max(
+            time.passedMillis(),
+            roundTime.passedMillis() + getAgeMillis(roundEndNanos, Timing.MAX_LAG_NANOS));
     long upperMillis =
-        Math.max(time.upperMillis(), extendTime(roundTime.upperMillis(), roundStartNanos));
+        Math.max(
+            time.upperMillis(),
+            roundTime.upperMillis() + getAgeMillis(roundStartNanos, Timing.READ_TIMEOUT_NANOS));
     return new BatchStamp(
         hasDisagreement() ? 0 : commitMillis,
         Math.max(upperMillis, readers.getLogTimeMillis()),
@@ -82,9 +86,9 @@ final class BarrierClock {
         time);
   }
 
-  private long extendTime(long timeMillis, long sinceNanos) {
-    return timeMillis
-        + Math.min(NANOSECONDS.toMillis(environment.getNanoTime() - sinceNanos), MAX_LAG_MILLIS);
+  /** {@code maxNanos} bounds the effect of a jump of the monotonic clock. */
+  private long getAgeMillis(long sinceNanos, long maxNanos) {
+    return NANOSECONDS.toMillis(Math.min(environment.getNanoTime() - sinceNanos, maxNanos));
   }
 
   /** A suspension of the host can stop the monotonic clock. */

@@ -1,4 +1,4 @@
-package io.sealstore.transaction.time;
+package io.sealstore.tools.admin;
 
 import static java.util.stream.Collectors.toMap;
 
@@ -14,22 +14,17 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The nodes whose wall clocks define the cluster's time (rule 13).
+ * The nodes whose wall clocks give a restore its time.
  *
  * @param memberIds the layout servers of the current layout, without the spares
  * @param sourceIds the members, with nodes of other failure domains added up to 2f+1, and at least
  *     to three
- * @param nodeIds the members, and then all other nodes
  */
-public record ClockSources(
-    List<String> memberIds,
-    List<String> sourceIds,
-    List<String> nodeIds,
-    Map<String, String> domainsByNodeId) {
+record ClockSources(List<String> memberIds, List<String> sourceIds) {
   /** Other nodes stand in for missing layout servers, so that one wrong clock is a minority. */
   private static final int MIN_SOURCE_COUNT = 3;
 
-  public static ClockSources of(Layout layout, Topology topology) {
+  static ClockSources of(Layout layout, Topology topology) {
     List<String> memberIds = layout.layoutServers().members().stream().map(Member::nodeId).toList();
     List<String> nodeIds =
         Stream.of(
@@ -52,15 +47,15 @@ public record ClockSources(
         sourceIds.add(nodeId);
       }
     }
-    return new ClockSources(memberIds, List.copyOf(sourceIds), nodeIds, domainsByNodeId);
+    return new ClockSources(memberIds, List.copyOf(sourceIds));
   }
 
   /** Returns whether the nodes that stand in are a majority of the sources by themselves. */
-  public boolean hasStandInMajority() {
+  boolean hasStandInMajority() {
     return sourceIds.size() - memberIds.size() >= computeMajoritySize(sourceIds.size());
   }
 
-  public static int computeMajoritySize(int clockCount) {
+  static int computeMajoritySize(int clockCount) {
     return clockCount / 2 + 1;
   }
 }
