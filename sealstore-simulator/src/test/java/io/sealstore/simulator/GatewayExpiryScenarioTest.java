@@ -1,0 +1,163 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.client.TransactionOptions.DEFAULT;
+import static io.sealstore.simulator.ExpiryFaults.holdPurges;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.Change;
+import io.sealstore.client.ChangePage;
+import io.sealstore.client.Precondition;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ticks, purges and pins that gateways append. */
+class GatewayExpiryScenarioTest {
+  private static final Key HOLD = Key.of("hold", "section", "1");
+  private static final Key TICKET = Key.of("ticket", "1");
+  private static final byte[] VALUE = {1};
+  private static final Duration TIME_TO_LIVE = Duration.ofMillis(300);
+
+  /** A hold has expired after this time, but is not overdue. */
+  private static final Duration DELAY = Duration.ofMillis(600);
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
+
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+
+  @Test
+  void appendsNothingForReadsAndScansWhileNothingIsDue() {
+    cluster.waitForResult(
+        client.commitConditionally(
+            DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE, Duration.ofHours(1))));
+    long endOffset = cluster.getLogOracle().getEndOffset();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(hasRecord(HOLD)).isTrue();
+    cluster.waitForResult(
+        client.scanTable(DEFAULT, "hold", _ -> CompletableFuture.completedFuture(true)));
+
+    assertThat(cluster.getLogOracle().getEndOffset()).isEqualTo(endOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsExpiryOnceBeforeOverwriteOfUnpurgedHold(boolean isConditional) {
+    MessageRule purges = holdPurges(cluster);
+    Position start = putHold();
+    cluster.runFor(DELAY);
+
+    cluster.waitForResult(
+        isConditional
+            ? client.commitConditionally(
+                DEFAULT, List.of(Precondition.ofAbsence(HOLD)), writes -> writes.put(HOLD, VALUE))
+            : client.runTransaction(tx -> tx.get(HOLD).thenRun(() -> tx.put(HOLD, VALUE))));
+    purges.releaseMessages();
+    cluster.runFor(DELAY);
+
+    assertThat(readFeed(start).transactions())
+        .flatMap(transaction -> transaction.changes())
+        .map(Change::isExpired)
+        .containsExactly(true, false);
+    assertThat(hasRecord(HOLD)).isTrue();
+  }
+
+  @Test
+  void showsExpiryByLogTimeOfFeedPageBeforeItsPurge() {
+    holdPurges(cluster);
+    putHold();
+    ChangePage firstPage = readFeed(new Position(0));
+    Instant expiryTime =
+        firstPage.transactions().getLast().changes().getFirst().expiryTime().orElseThrow();
+    cluster.runFor(DELAY);
+
+    ChangePage secondPage = readFeed(firstPage.resumePosition());
+
+    assertThat(firstPage.logTime().orElseThrow()).isBefore(expiryTime);
+    assertThat(secondPage.logTime().orElseThrow()).isAfterOrEqualTo(expiryTime);
+    assertThat(secondPage.transactions()).isEmpty();
+  }
+
+  @Test
+  void endsPinOfReleasedReservation() {
+    putHold();
+    var reservation = client.getReservation(/* reservationId= */ 1);
+    cluster.waitForResult(
+        reservation.pollTurn(
+            DEFAULT,
+            List.of(Precondition.ofPresence(HOLD)),
+            List.of(TICKET),
+            List.of(),
+            DELAY,
+            DEFAULT.timeout()));
+    cluster.runFor(DELAY);
+    assertThat(hasRecord(HOLD)).isTrue();
+
+    cluster.waitForResult(reservation.releaseTurn());
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(hasRecord(HOLD)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesPurgeAndPinOfClient(boolean isPurge) {
+    long snapshot = putHold().value();
+    var id = new TransactionId(1, 0, 1);
+    TransactionRecord record =
+        isPurge
+            ? TransactionRecord.ofPurge(id, snapshot, List.of(HOLD))
+            : TransactionRecord.ofPin(
+                id, snapshot, /* pinId= */ 1, new ReadSet(new long[] {HOLD.getHash()}, List.of()));
+    List<Object> messages = new ArrayList<>();
+    cluster.getNetwork().observeSends(sent -> messages.add(sent.message()));
+    long endOffset = cluster.getLogOracle().getEndOffset();
+
+    cluster
+        .getOperator()
+        .sendRequest(
+            "gateway-0",
+            requestId ->
+                new CommitRequest(
+                    requestId, Priority.NORMAL, /* isResubmission= */ true, record, List.of()));
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(cluster.getLogOracle().getEndOffset()).isEqualTo(endOffset);
+    assertThat(messages)
+        .anyMatch(message ->
+            message instanceof Refusal refusal
+                && refusal.reason() == Refusal.Reason.INVALID_REQUEST);
+  }
+
+  private Position putHold() {
+    return cluster
+        .waitForResult(
+            client.commitConditionally(
+                DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE, TIME_TO_LIVE)))
+        .position();
+  }
+
+  private boolean hasRecord(Key key) {
+    return cluster.waitForResult(client.runReadOnly(view -> view.get(key))).value().isPresent();
+  }
+}
