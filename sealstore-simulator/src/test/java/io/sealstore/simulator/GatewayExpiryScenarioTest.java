@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -159,5 +160,10 @@ class GatewayExpiryScenarioTest {
 
   private boolean hasRecord(Key key) {
     return cluster.waitForResult(client.runReadOnly(view -> view.get(key))).value().isPresent();
+  }
+
+  private ChangePage readFeed(Position after) {
+    var through = new Position(Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1));
+    return cluster.waitForResult(client.readChanges(DEFAULT, after, through, Set.of("hold")));
   }
 }

@@ -6,16 +6,12 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
-import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -34,57 +30,41 @@ class GatewayWithoutTimeScenarioTest {
 
   @Test
   void returnsNoOverdueHoldFromLaterRead() {
-    MessageRule deletes = expireHoldDuringPause();
+    MessageRule ticks = expireHoldDuringPause();
 
     var read = client.runReadOnly(view -> view.get(SEAT).thenCompose(_ -> view.get(HOLD)));
     cluster.runFor(Duration.ofMillis(500));
-    deletes.releaseMessages();
+    ticks.releaseMessages();
 
     assertThat(cluster.waitForResult(read).value()).isEmpty();
   }
 
   @Test
   void returnsNoOverdueHoldFromReadOfTwoShards() {
-    MessageRule deletes = expireHoldDuringPause();
+    MessageRule ticks = expireHoldDuringPause();
     List<Key> keys =
         IntStream.rangeClosed(1, 12).mapToObj(id -> Key.of("hold", Integer.toString(id))).toList();
 
     var read = client.runReadOnly(view -> view.getAll(keys));
     cluster.runFor(Duration.ofMillis(500));
-    deletes.releaseMessages();
+    ticks.releaseMessages();
 
     assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
   }
 
-  /** Returns the rule that holds the readers' deletes, so that a snapshot can precede them. */
+  /** Returns the rule that holds the ticks, so that a snapshot can precede them. */
   private MessageRule expireHoldDuringPause() {
-    Set<String> gatewayIds = new TreeSet<>();
-    cluster
-        .getNetwork()
-        .observeSends(sent -> {
-          if (sent.message() instanceof CommitRequest && gatewayIds.isEmpty()) {
-            gatewayIds.add(sent.receiverId());
-          }
-        });
     cluster.waitForResult(
         client.commitConditionally(
             TransactionOptions.DEFAULT,
             Map.of(),
             writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1))));
-    // The reads use the gateway that gets no clock readings, and the deletes use the other.
-    cluster
-        .getNetwork()
-        .holdMessages(sent ->
-            (sent.message() instanceof ConfirmRequest && gatewayIds.contains(sent.senderId()))
-                || (sent.message() instanceof CommitRequest
-                    && gatewayIds.contains(sent.receiverId()))
-                || (sent.message() instanceof ReadRequest
-                    && sent.receiverId().startsWith("gateway")
-                    && !gatewayIds.contains(sent.receiverId())));
-    MessageRule deletes = cluster.holdMessages(CommitRequest.class);
+    MessageRule ticks = ExpiryFaults.holdTicksAndPurges(cluster);
+    // The reads arrive before any clock reading does.
+    cluster.holdMessages(ConfirmRequest.class).setDelay(Duration.ofMillis(100).toNanos());
     cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::pause);
     cluster.runFor(Duration.ofSeconds(5));
     cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::resume);
-    return deletes;
+    return ticks;
   }
 }

@@ -129,12 +129,16 @@ class JointSuspensionScenarioTest {
   }
 
   private void checkSuspensionWithReplyDelay(Duration suspension, Duration replyDelay) {
-    holdRepliesOfRunningHost().setDelay(replyDelay.toNanos());
+    MessageRule replies = holdRepliesOfRunningHost();
+    replies.setDelay(replyDelay.toNanos());
     cluster.runFor(Duration.ofSeconds(3));
     suspendHosts(suspension);
     cluster.runFor(Duration.ofSeconds(5));
 
-    checkTimeToLive(/* silence= */ Duration.ZERO);
+    commitHold(/* silence= */ Duration.ZERO);
+    // The barrier of the read would otherwise end after the expiry time.
+    replies.releaseMessages();
+    assertHoldIsKept(/* silence= */ Duration.ZERO);
   }
 
   @Test
@@ -270,6 +274,11 @@ class JointSuspensionScenarioTest {
 
   /** The hold is sent at the start of the running host's {@code silence}. */
   private void checkTimeToLive(Duration silence) {
+    commitHold(silence);
+    assertHoldIsKept(silence);
+  }
+
+  private void commitHold(Duration silence) {
     var commit =
         client.commitConditionally(
             TransactionOptions.DEFAULT,
@@ -277,6 +286,9 @@ class JointSuspensionScenarioTest {
             writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE));
     dropRepliesOfRunningHost(silence);
     cluster.waitForResult(commit);
+  }
+
+  private void assertHoldIsKept(Duration silence) {
     suspendedHosts.forEach(host -> host.setWallClockError(Duration.ZERO));
 
     cluster.runFor(TIME_TO_LIVE.minus(silence).minusMillis(300));

@@ -98,7 +98,7 @@ class OverdueExpiryScenarioTest {
         client.runTransaction(transaction -> {
           transaction.put(TICKET, new byte[1]);
           transaction.addToCounter(RestoreFence.COUNTER_NAME, 0, fenceValue, fenceValue);
-          return transaction.addConflictKeys(List.of(TICKET)).thenApply(_ -> true);
+          return CompletableFuture.completedFuture(true);
         });
     cluster.runFor(Duration.ofSeconds(3));
     commits.releaseMessages();
@@ -138,9 +138,9 @@ class OverdueExpiryScenarioTest {
     assertThat(failureCount).isZero();
   }
 
-  /** The conflict of the first sweep of {@code hold} arrives after its second expiry time. */
+  /** The conflict of the first purge of {@code hold} arrives after its second expiry time. */
   @Test
-  void expiresRecordThatIsRewrittenDuringItsSweep() {
+  void expiresRecordThatIsRewrittenDuringItsPurge() {
     cluster.getNode("reader-1").kill();
     Key neighbour = Key.of("hold", "section", "1");
     Key hold = Key.of("hold", "section", "2");
@@ -193,7 +193,7 @@ class OverdueExpiryScenarioTest {
   /** Each delete takes longer than the 100 ms in which further records become overdue. */
   @ParameterizedTest
   @ValueSource(ints = {300, 1200})
-  void answersScansWhileRecordsKeepBecomingOverdue(int sweepDelayMillis) {
+  void answersScansWhileRecordsKeepBecomingOverdue(int tickDelayMillis) {
     cluster.getNode("reader-0").kill();
     Instant startTime = getTime();
     commitWrites(writes ->
@@ -203,7 +203,7 @@ class OverdueExpiryScenarioTest {
                     Key.of("hold", "section", "s" + (10_000 + index)),
                     new byte[1],
                     startTime.plusMillis(20L * index))));
-    holdTicksAndPurges(cluster).setDelay(Duration.ofMillis(sweepDelayMillis).toNanos());
+    holdTicksAndPurges(cluster).setDelay(Duration.ofMillis(tickDelayMillis).toNanos());
     cluster.runFor(Duration.ofSeconds(4));
 
     for (int count = 0; count < 3; count++) {
@@ -455,7 +455,7 @@ class OverdueExpiryScenarioTest {
     assertThat(hasRecordExpiringBy(Instant.ofEpochMilli(1))).as("hasBacklog").isTrue();
   }
 
-  /** Each record lives until the next sweep, so the table always has one that is long expired. */
+  /** Each record lives until the next purge, so the table always has one that is long expired. */
   @Test
   void scansTableWhileRecordsAreWrittenWithPastExpiryTime() {
     startWriter(cluster, (writes, key) -> writes.put(key, new byte[1], Instant.ofEpochMilli(1)));

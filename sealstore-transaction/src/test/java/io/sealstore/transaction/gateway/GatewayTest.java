@@ -248,7 +248,10 @@ class GatewayTest {
   void comparesAgainAfterConflictInFilter() {
     sendRequests(createCommit(1, List.of(Condition.ofPrefix(Key.of("t", "p"), new byte[1]))));
 
-    sendGrant(0, new FilterFormat.Refusal(0, new Outcome(Verdict.CONFLICT, SNAPSHOT + 1, 3)));
+    sendGrant(
+        0,
+        new FilterFormat.Refusal(
+            0, new Outcome(Verdict.CONFLICT, SNAPSHOT + 1, Key.of("t", "p").getHash())));
     runMillis(10);
     sendGrant(OFFSET);
     sendVerdicts();

@@ -45,7 +45,8 @@ final class ConflictRead extends AttemptRead<Boolean> {
         attempt.reads.addKey(unreadKeys.get(index));
       }
       if (value.isPresent()) {
-        attempt.reads.addExpiry(value.expiryMillis(), reply.time(), isTracked);
+        attempt.reads.addExpiry(
+            unreadKeys.get(index), value.expiryMillis(), reply.time(), isTracked);
       }
     }
     unreadKeys = remainingKeys;

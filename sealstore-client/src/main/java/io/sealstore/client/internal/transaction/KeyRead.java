@@ -97,7 +97,7 @@ final class KeyRead<T> extends AttemptRead<T> {
         receivedBytes += values[index].value().length;
         missingCount--;
         if (values[index].isPresent()) {
-          attempt.reads.addExpiry(values[index].expiryMillis(), time, isTracked);
+          attempt.reads.addExpiry(keys.get(index), values[index].expiryMillis(), time, isTracked);
         }
         if (isTracked) {
           attempt.reads.addKey(keys.get(index));

@@ -79,7 +79,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
         records.add(
             new VersionedRecord(
                 key, row.value(), row.version(), Mutation.toExpiryTime(row.expiryMillis())));
-        attempt.reads.addExpiry(row.expiryMillis(), reply.time(), isTracked);
+        attempt.reads.addExpiry(key, row.expiryMillis(), reply.time(), isTracked);
         receivedBytes += row.sortKey().length + row.value().length;
       }
     }

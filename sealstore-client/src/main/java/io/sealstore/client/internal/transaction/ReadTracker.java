@@ -21,6 +21,7 @@ final class ReadTracker {
   private @Nullable List<ScannedRange> ranges;
 
   private long earliestExpiryMillis = Validity.NEVER;
+  private @Nullable Key firstExpiringKey;
 
   /** As {@link #earliestExpiryMillis}, without the records that the attempt's turn has pinned. */
   private long validUntilMillis = Validity.NEVER;
@@ -31,6 +32,10 @@ final class ReadTracker {
 
   void setReservationId(long newReservationId) {
     reservationId = newReservationId;
+  }
+
+  @Nullable Key getFirstExpiringKey() {
+    return firstExpiringKey;
   }
 
   boolean hasUnpurgedRecord() {
@@ -46,9 +51,12 @@ final class ReadTracker {
    * Notes a record that a reply with {@code time} has returned. Only full disks let an overdue one
    * through, and nothing may commit on that, even if its read is not tracked.
    */
-  void addExpiry(long expiryMillis, ReadTime time, boolean isTracked) {
+  void addExpiry(Key key, long expiryMillis, ReadTime time, boolean isTracked) {
     if (expiryMillis != Mutation.NO_EXPIRY && (isTracked || time.isOverdue(expiryMillis))) {
-      earliestExpiryMillis = Math.min(earliestExpiryMillis, expiryMillis);
+      if (expiryMillis < earliestExpiryMillis) {
+        earliestExpiryMillis = expiryMillis;
+        firstExpiringKey = key;
+      }
       // The reply's bound covers every record that is not pinned.
       if (expiryMillis >= time.validUntilMillis()) {
         validUntilMillis = Math.min(validUntilMillis, expiryMillis);
