@@ -52,10 +52,21 @@ stop_cluster() {
 
 # Continues on a copy of the device, which has nothing from the page cache, with no node running.
 cut_power() {
-  local copy
+  local copy node_pid node_pids
   copy=$(mktemp --tmpdir="$work_directory")
+  # A copy of a live image could hold a rename without the file's contents. So EXT4_IOC_SHUTDOWN
+  # with EXT4_GOING_FLAGS_NOLOGFLUSH first ends all writes, and flushes neither data nor journal.
+  python3 -c 'import fcntl, os, struct, sys
+fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' "$mount_directory"
   cp "$image" "$copy"
-  stop_cluster
+  # The pid files are unreadable now, but only this cluster's nodes name its file.
+  while mapfile -t node_pids < <(pgrep --full -- "server --config $config") && ((${#node_pids[@]})); do
+    kill -KILL "${node_pids[@]}" 2>/dev/null || true
+    for node_pid in "${node_pids[@]}"; do
+      # The ports are free once every thread but the first has exited.
+      while (($(ps -o nlwp= -p "$node_pid" || echo 0) > 1)); do sleep 0.05; done
+    done
+  done
   umount --lazy "$mount_directory"
   image=$copy
   mount_image
