@@ -83,13 +83,7 @@ public final class StateFile<T extends Record> {
     }
     // The previous incarnation may have ended between its rename and its sync.
     directory.sync();
-    byte[] contents;
-    try {
-      contents = readBytes(directory);
-    } catch (IOException e) {
-      DeviceCheck.checkDevice(directory, e);
-      throw new UnreadableFileException(name, e);
-    }
+    byte[] contents = readBytes(directory);
     Optional<T> value = envelope.decode(name, contents);
     if (value.isEmpty()) {
       LOG.warn("file={} fails its checksum and is treated as missing", name);
@@ -116,10 +110,17 @@ public final class StateFile<T extends Record> {
 
   private byte[] readBytes(Directory directory) throws IOException {
     byte[] contents;
-    try (DiskFile file = directory.openFile(name)) {
+    // A failure to open, as for lack of permission or of file descriptors, is no damage.
+    DiskFile file = directory.openFile(name);
+    try (file) {
       contents = readRange(file, 0, file.getSize());
     } catch (IOException e) {
-      return readIntactCopy(directory).orElseThrow(() -> e);
+      Optional<byte[]> copy = readIntactCopy(directory);
+      if (copy.isPresent()) {
+        return copy.get();
+      }
+      DeviceCheck.checkDevice(directory, e);
+      throw new UnreadableFileException(name, e);
     }
     return envelope.decode(name, contents).isPresent()
         ? contents
@@ -127,9 +128,10 @@ public final class StateFile<T extends Record> {
   }
 
   /** Bypasses the page cache, which reads adjacent blocks together. */
-  private Optional<byte[]> readIntactCopy(Directory directory) {
+  private Optional<byte[]> readIntactCopy(Directory directory) throws IOException {
     for (int index = 0; hasSecondCopy && index < 2; index++) {
-      try (DiskFile file = directory.openUncachedFile(name)) {
+      DiskFile file = directory.openUncachedFile(name);
+      try (file) {
         long copyBytes =
             Math.ceilDiv(file.getSize(), Directory.BLOCK_BYTES) / 2 * Directory.BLOCK_BYTES;
         byte[] copy = readRange(file, index * copyBytes, copyBytes);

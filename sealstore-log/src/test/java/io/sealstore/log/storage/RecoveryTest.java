@@ -304,6 +304,20 @@ class RecoveryTest {
     assertThat(sealed.hasStartRecord(writer)).isTrue();
   }
 
+  @Test
+  void changesNothingWhileOnlyStateFilesAreReadable() {
+    node.writeEntries(1, 1, 21);
+    List<String> names =
+        node.disk.listFiles().stream().filter(name -> name.contains(".log")).toList();
+    names.forEach(name -> node.disk.openFile(name).unreadablePosition = 0);
+
+    assertThatThrownBy(node::restart).hasStackTraceContaining("the device has failed");
+
+    assertThat(node.disk.listFiles()).containsAll(names);
+    names.forEach(name -> node.disk.openFile(name).unreadablePosition = -1);
+    assertThat(node.restart().sealEpoch(1).entryRuns()).containsExactly(1, 1, 20);
+  }
+
   /** The index of 1,000 markers is three times as large as the reserve file. */
   @Test
   void startsOnFullDiskWithoutSpaceForIndexFile() {

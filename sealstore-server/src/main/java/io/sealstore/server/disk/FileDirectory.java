@@ -54,7 +54,12 @@ public final class FileDirectory implements Directory {
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
-      return files.map(file -> file.getFileName().toString()).sorted().toList();
+      // The root of a file system has the directory lost+found.
+      return files
+          .filter(file -> !Files.isDirectory(file))
+          .map(file -> file.getFileName().toString())
+          .sorted()
+          .toList();
     }
   }
 
@@ -120,7 +125,7 @@ public final class FileDirectory implements Directory {
   public long getFileSystemId() throws IOException {
     String identity =
         Files.readString(BOOT_ID_PATH)
-            + Files.readString(HOST_NAME_PATH)
+            + new String(Files.readAllBytes(HOST_NAME_PATH), UTF_8)
             + Files.getAttribute(path, "unix:dev");
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getLeastSignificantBits();
   }

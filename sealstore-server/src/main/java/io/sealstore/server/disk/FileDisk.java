@@ -43,6 +43,7 @@ public final class FileDisk implements Disk, Closeable {
     createDirectory(
         path.toAbsolutePath(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    DirectoryPermissions.checkAccess(path, path.resolve(LOCK_FILE_NAME));
     FileChannel lockChannel = lockDirectory(path);
     var files = new FileDirectory(path);
     Closeable resources =

@@ -18,6 +18,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -56,6 +58,38 @@ class FileDiskTest {
       assertThat(Files.getPosixFilePermissions(dataDirectory.resolve(name)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
+  }
+
+  @Test
+  void listsNoSubdirectory() throws IOException {
+    Files.createDirectory(path.resolve("lost+found"));
+    Files.createFile(path.resolve("layout"));
+
+    assertThat(new FileDirectory(path).listFiles()).containsExactly("layout");
+  }
+
+  /** Only root can give a file away, and only another user can lack a permission. */
+  @Test
+  void refusesFilesThatThisUserMustNotWrite() throws IOException {
+    openDisk().close();
+    Path lockFile = path.resolve("nested/data/lock");
+    if (Files.getAttribute(lockFile, "unix:uid").equals(0)) {
+      Files.setAttribute(lockFile, "unix:uid", 65_534);
+    } else {
+      Files.setPosixFilePermissions(Files.createFile(lockFile.resolveSibling("layout")), Set.of());
+    }
+
+    assertThatThrownBy(this::openDisk).hasMessageContainingAll("chown -R", path.toString());
+  }
+
+  @Test
+  void reportsNoDamageIfStateFileCannotBeOpened() throws IOException {
+    Files.writeString(path.resolve("other"), "readable");
+    Files.createSymbolicLink(path.resolve("state"), path.resolve("state"));
+    var file = new StateFile<>("state", DiskOwner.class, 1, OWNER);
+
+    assertThatThrownBy(() -> file.readIfReadable(new FileDirectory(path)))
+        .isInstanceOf(FileSystemException.class);
   }
 
   @Test
