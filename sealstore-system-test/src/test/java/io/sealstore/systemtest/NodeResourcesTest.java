@@ -1,6 +1,7 @@
 package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -58,6 +59,19 @@ class NodeResourcesTest {
     } finally {
       node.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void appliesJavaOptionsOnSeveralLines() throws Exception {
+    command
+        .command(command.command().getFirst(), "--version")
+        .redirectOutput(ProcessBuilder.Redirect.PIPE)
+        .environment()
+        .put("SEALSTORE_JAVA_OPTIONS", "-XX:+UseParallelGC\r\n-XX:+PrintCommandLineFlags\n");
+    Process process = command.start();
+
+    assertThat(process.getInputStream()).asString(UTF_8).contains("-XX:+UseParallelGC");
+    assertThat(process.waitFor()).isZero();
   }
 
   @Test

@@ -4,32 +4,20 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** A configured node. The first message after a disconnect opens a new connection. */
 final class OutboundPeer extends SocketPeer {
   private static final Backoff RECONNECT_BACKOFF =
       new Backoff(Timing.FAST_TICK_NANOS, Timing.RETRY_INTERVAL_NANOS);
-  private static final int RESOLVER_THREAD_COUNT = 4;
-
-  /** Each peer queues at most one task. */
-  private static final Executor RESOLVER_THREADS =
-      Executors.newFixedThreadPool(
-          RESOLVER_THREAD_COUNT,
-          new DefaultThreadFactory("sealstore-resolver", /* daemon= */ true));
-
   final String nodeId;
   String remoteNodeId;
   private boolean isAttemptScheduled;
@@ -122,22 +110,29 @@ final class OutboundPeer extends SocketPeer {
         : remoteNodeId + " (" + address.getHostString() + ":" + address.getPort() + ")";
   }
 
-  /** Resolves on each attempt, through the JDK's cache, because a node can change its address. */
+  /** Resolves on each attempt, because a node can change its address. */
   private void startAttempt() {
     InetSocketAddress address = host.findAddress(nodeId);
-    if (address == null
-        || !address.isUnresolved()
-        || NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
-      openConnection(address == null ? null : resolveAddress(address, 0));
+    if (address == null || !address.isUnresolved()) {
+      openConnection(address);
       return;
     }
-    // A name server can take seconds, during which the event loop must go on.
+    if (NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
+      openConnection(new InetSocketAddress(address.getHostString(), address.getPort()));
+      return;
+    }
     int index = host.addressIndexesByNodeId.computeIfAbsent(nodeId, unused -> 0);
     addressIndex = index;
-    RESOLVER_THREADS.execute(() -> {
-      InetSocketAddress resolvedAddress = resolveAddress(address, index);
-      host.execute(() -> openConnection(resolvedAddress));
-    });
+    HostResolver.SYSTEM.resolveName(
+        address.getHostString(),
+        results -> {
+          InetSocketAddress remoteAddress =
+              results.isEmpty()
+                  ? address
+                  : new InetSocketAddress(
+                      results.get(Math.floorMod(index, results.size())), address.getPort());
+          host.execute(() -> openConnection(remoteAddress));
+        });
   }
 
   private void openConnection(@Nullable InetSocketAddress remoteAddress) {
@@ -162,20 +157,6 @@ final class OutboundPeer extends SocketPeer {
           });
     } catch (IOException | ChannelException e) {
       closeConnection(e);
-    }
-  }
-
-  /** The result is unresolved if the name is unknown. */
-  private static InetSocketAddress resolveAddress(InetSocketAddress address, int addressIndex) {
-    if (!address.isUnresolved()) {
-      return address;
-    }
-    try {
-      InetAddress[] results = InetAddress.getAllByName(address.getHostString());
-      return new InetSocketAddress(
-          results[Math.floorMod(addressIndex, results.length)], address.getPort());
-    } catch (UnknownHostException e) {
-      return address;
     }
   }
 }
