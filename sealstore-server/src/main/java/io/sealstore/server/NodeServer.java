@@ -1,6 +1,6 @@
 package io.sealstore.server;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -88,11 +88,12 @@ public final class NodeServer {
       throws IOException {
     ClientConfig config =
         ClientConfig.load(clusterFile).withIdentity(nodeId).withInsecureAllowed(isInsecureAllowed);
-    this.node = config.cluster().getNode(nodeId);
+    NodeConfig configuredNode = config.cluster().getNode(nodeId);
     this.addresses = config.toClusterAddresses();
+    this.node = ListenAddresses.addDefaults(configuredNode, config.cluster().usesTls());
     checkIdentity(addresses.credentials(), new Identity(nodeId, Access.NODE));
     this.dataDirectory = node.resolveDataDirectory(clusterFile);
-    Address address = requireNonNullElse(node.listenAddress(), node.address());
+    Address address = requireNonNull(node.listenAddress());
     this.listenAddress =
         new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
     this.roleStarter = roleStarter;
@@ -115,7 +116,7 @@ public final class NodeServer {
     // The thread starts with its first task.
     EventLoopGroup ioLoops = EventLoops.createGroup("io", 1);
     // On one host no packet leaves the kernel, and the nodes compete with their clients.
-    if (!reloader.getCluster().usesOneHost() && !node.address().isLoopback()) {
+    if (!reloader.getCluster().usesOneHost() && !listenAddress.getAddress().isLoopbackAddress()) {
       ThreadPriority.lowerPriorityOfProcess();
       if (node.roles().contains(Role.READER)) {
         HeapPages.touchPages();
@@ -299,11 +300,12 @@ public final class NodeServer {
       gracefulStopTask.run();
     }
     LOG.info(
-        "Started member={} version={} roles={} address={} dataDirectory={}",
+        "Started member={} version={} roles={} address={} listenAddress={} dataDirectory={}",
         environment.getSelf(),
         Build.VERSION,
         node.roles(),
         node.address(),
+        node.listenAddress(),
         dataDirectory);
   }
 }

@@ -11,7 +11,7 @@ public record Address(String host, int port) {
   private static final Pattern SYNTAX =
       Pattern.compile("(?:\\[([^\\[\\]\\s]+)]|([^:\\[\\]/\\s]+)):(\\d{1,5})");
   private static final Pattern HOST =
-      Pattern.compile("[\\w.-]+|[\\p{XDigit}.]*:[\\p{XDigit}.]*:[\\p{XDigit}:.]*(%\\w+)?");
+      Pattern.compile("[\\w.-]+|[\\p{XDigit}.]*:[\\p{XDigit}.]*:[\\p{XDigit}:.]*(%[\\w.-]+)?");
   private static final int MAX_PORT = 65_535;
 
   /** Rejects a malformed {@code host}, and a {@code port} that is not a TCP port. */
