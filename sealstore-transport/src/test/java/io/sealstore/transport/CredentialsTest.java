@@ -85,6 +85,22 @@ class CredentialsTest {
         .isEqualTo(authority.getCertificate().getNotAfter().toInstant());
   }
 
+  @Test
+  void reportsExpiryOfRenewedAuthority() throws Exception {
+    X509Bundle renewed =
+        createBuilder()
+            .subject("CN=first")
+            .setIsCertificateAuthority(true)
+            .keyPair(authority.getKeyPair())
+            .notAfter(Instant.now().plus(200, DAYS))
+            .buildIssuedBy(authority);
+    writeFile("ca.crt", authority.getCertificatePEM() + renewed.getCertificatePEM());
+    writeIdentity(builder -> builder.notAfter(Instant.now().plus(365, DAYS)));
+
+    assertThat(new Credentials(directory, "node").getExpiry())
+        .isEqualTo(renewed.getCertificate().getNotAfter().toInstant());
+  }
+
   /** A resumed session presents its certificate without a validation. */
   @Test
   void distrustsExpiredCertificate() throws Exception {

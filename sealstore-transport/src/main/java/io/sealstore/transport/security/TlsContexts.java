@@ -13,6 +13,7 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -118,14 +119,17 @@ record TlsContexts(
                         certificate.getIssuerX500Principal(), Credentials.AUTHORITIES_FILE_NAME)));
   }
 
-  /** Verifies the signature, because a new authority may have the name of a retired one. */
+  /**
+   * Returns the issuer that expires last, since a renewed authority has several certificates.
+   * Verifies the signature, because a new authority may have the name of a retired one.
+   */
   static Optional<X509Certificate> findIssuer(
       X509Certificate certificate, List<X509Certificate> authorities) {
     return authorities.stream()
         .filter(issuer ->
             issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())
                 && isSignedBy(certificate, issuer))
-        .findFirst();
+        .max(Comparator.comparing(X509Certificate::getNotAfter));
   }
 
   private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {
