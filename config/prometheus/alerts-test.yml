@@ -74,6 +74,23 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="SealstoreNodeUnreachable", instance="b"}', value: 1}
+  - name: refusals at the default scrape interval
+    interval: 1m
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 1x20
+      - series: 'sealstore_gateway_disk_full_refusals_total{job="tickets", instance="a"}'
+        values: 0x20
+      - series: 'sealstore_gateway_memory_full_refusals_total{job="tickets", instance="a"}'
+        values: 0+1x20
+      - series: 'sealstore_gateway_refusals_total{job="tickets", instance="a"}'
+        values: 0+1x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m30s
+        exp_samples:
+          - {labels: '{alertname="SealstoreOverloaded"}', value: 1}
+          - {labels: '{alertname="SealstoreWritesRefused"}', value: 1}
   - name: everything fails
     interval: 30s
     input_series:

@@ -1,5 +1,6 @@
 # Alert rules for one scrape job per cluster. A layout server that is cut off sees every node as
-# down, so the rules for the whole cluster take the best view.
+# down, so the rules for the whole cluster take the best view. A range needs two samples, so each
+# spans at least four of the default scrape intervals of 1 minute.
 groups:
   - name: sealstore
     rules:
@@ -61,13 +62,13 @@ groups:
         annotations:
           summary: "The cluster keeps reconfiguring. 'sealstore status --json' has the reasons."
       - alert: SealstoreWritesRefused
-        expr: rate(sealstore_gateway_disk_full_refusals_total[1m]) + rate(sealstore_gateway_memory_full_refusals_total[1m]) > 0
+        expr: rate(sealstore_gateway_disk_full_refusals_total[4m]) + rate(sealstore_gateway_memory_full_refusals_total[4m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses commits because disks or readers are full."
       - alert: SealstoreOverloaded
-        expr: rate(sealstore_gateway_refusals_total[1m]) > 0
-        for: 5m
+        expr: rate(sealstore_gateway_refusals_total[4m]) > 0
+        for: 8m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses requests for overload."
