@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -115,7 +114,7 @@ public record ClusterConfig(
 
   /** Returns whether all nodes have the same host in their address. */
   public boolean usesOneHost() {
-    return nodes.stream().map(node -> node.address().host()).distinct().count() == 1;
+    return countHosts(nodes.stream()) == 1;
   }
 
   /** Returns whether all connections use mutual TLS. */
@@ -181,15 +180,17 @@ public record ClusterConfig(
   private static Topology createTopology(
       String clusterId, int tolerance, int stripes, int shards, List<NodeConfig> nodes) {
     // If all disks are on one host, the cluster tolerates only failures of processes.
-    boolean hasDisksOnSeveralHosts =
-        nodes.stream()
-                .filter(node -> node.hasRole(Role.LAYOUT) || node.hasRole(Role.STORAGE))
-                .map(node -> node.address().host())
-                .distinct()
-                .count()
-            > 1;
+    boolean hasDisksOnSeveralHosts = countHosts(nodes.stream().filter(NodeConfig::hasDisk)) > 1;
+    boolean hasSeveralHosts = countHosts(nodes.stream()) > 1;
     List<Topology.Node> topologyNodes =
-        nodes.stream().map(node -> node.toTopologyNode(hasDisksOnSeveralHosts)).toList();
+        nodes.stream()
+            .map(node ->
+                node.toTopologyNode(node.hasDisk() ? hasDisksOnSeveralHosts : hasSeveralHosts))
+            .toList();
     return new Topology(clusterId, tolerance, stripes, shards, topologyNodes);
+  }
+
+  private static long countHosts(Stream<NodeConfig> nodes) {
+    return nodes.map(node -> node.address().host()).distinct().count();
   }
 }

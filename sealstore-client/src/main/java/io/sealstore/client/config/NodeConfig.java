@@ -91,9 +91,11 @@ public record NodeConfig(
     return clusterFile.toAbsolutePath().resolveSibling(dataDirectory).normalize();
   }
 
-  Topology.Node toTopologyNode(boolean hasDisksOnSeveralHosts) {
-    boolean isHostDefaultDomain =
-        hasDisksOnSeveralHosts || !(roles.contains(Role.LAYOUT) || roles.contains(Role.STORAGE));
+  boolean hasDisk() {
+    return hasRole(Role.LAYOUT) || hasRole(Role.STORAGE);
+  }
+
+  Topology.Node toTopologyNode(boolean isHostDefaultDomain) {
     return new Topology.Node(
         id,
         roles,

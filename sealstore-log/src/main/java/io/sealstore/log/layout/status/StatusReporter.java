@@ -87,6 +87,7 @@ public final class StatusReporter {
       addImpairedNodes(problems);
       addCutLinks(isAvailable, problems);
       problems.addAll(redundancyProblems);
+      problems.addAll(DomainReporter.listProblems(cluster.getTopology()));
       addGatewaysWithoutTime(problems);
       addUnavailableGateways(problems);
       addMissingStripes(layout, problems);
