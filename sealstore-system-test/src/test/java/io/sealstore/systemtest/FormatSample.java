@@ -74,9 +74,21 @@ record FormatSample(
         gatewayCount);
   }
 
-  static FormatSample extractArchive(Path archive, Path directory) throws Exception {
-    runTar("-xzf", archive.toString(), "-C", directory.toString());
+  static FormatSample extractArchive(String formatVersion, Path directory) throws Exception {
+    String archive = "src/test/resources/formats/version-" + formatVersion + ".tar.gz";
+    runTar("-xzf", archive, "-C", directory.toString());
     return JsonMapper.shared().readValue(directory.resolve(FILE_NAME), FormatSample.class);
+  }
+
+  /** Returns the stopped cluster of the archive that was extracted to {@code directory}. */
+  ProcessCluster createCluster(Path directory) throws IOException {
+    LocalTopology topology = createTopology(/* gatewayCount= */ 1);
+    var cluster = new ProcessCluster(directory, topology);
+    topology
+        .withBasePort(cluster.getBasePort())
+        .createConfig(clusterId)
+        .save(cluster.getClusterFile());
+    return cluster;
   }
 
   void writeArchive(Path directory, Path archive) throws Exception {

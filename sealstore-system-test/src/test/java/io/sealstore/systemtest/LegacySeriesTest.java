@@ -10,8 +10,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The continuous backup of a log of version 0.2.0, whose id does not identify it. */
+/** The continuous backup of an adopted log. The backups of version 0.2.0 name no log. */
 class LegacySeriesTest {
   /** A restore starts its log here in July 2026. */
   private static final long RESTORED_OFFSET = 1L << 41;
@@ -22,17 +24,8 @@ class LegacySeriesTest {
 
   @BeforeEach
   void startLegacyCluster() throws Exception {
-    FormatSample sample =
-        FormatSample.extractArchive(
-            Path.of("src/test/resources/formats/version-2.tar.gz"), directory);
-    var topology = FormatSample.createTopology(/* gatewayCount= */ 1);
-    cluster = new ProcessCluster(directory, topology);
-    topology
-        .withBasePort(cluster.getBasePort())
-        .createConfig(sample.clusterId())
-        .save(cluster.getClusterFile());
+    cluster = FormatSample.extractArchive("2", directory).createCluster(directory);
     cluster.startNodes();
-    cluster.runSubcommand("backup", "--to", series.resolve("generation-000000001")).assertSuccess();
     Files.createFile(series.resolve("continuous.lock"));
   }
 
@@ -41,10 +34,15 @@ class LegacySeriesTest {
     cluster.close();
   }
 
-  @Test
-  void refusesLogThatWasRestoredAfterBackup() throws Exception {
-    try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()))) {
-      admin.advanceOffsets(RESTORED_OFFSET, ProcessCluster.TIMEOUT);
+  /** Offsets cannot tell the source of a backup from a cluster that was restored from it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesSeriesFromBeforeAdoption(boolean hasRestoredOffsets) throws Exception {
+    Files.move(directory.resolve("backup"), series.resolve("generation-000000001"));
+    if (hasRestoredOffsets) {
+      try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()))) {
+        admin.advanceOffsets(RESTORED_OFFSET, ProcessCluster.TIMEOUT);
+      }
     }
     trimLog();
 
@@ -54,6 +52,7 @@ class LegacySeriesTest {
 
   @Test
   void startsGenerationAfterTrimOfSameLog() throws Exception {
+    cluster.runSubcommand("backup", "--to", series.resolve("generation-000000001")).assertSuccess();
     trimLog();
 
     assertThat(readBackupOutcome()).contains("generation-000000002 has");

@@ -10,9 +10,13 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
 import io.sealstore.systemtest.FormatSample.StoredValue;
+import io.sealstore.tools.admin.Polling;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,9 +29,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  * promise in docs/formats.md: fix the change, and never regenerate an archive.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1", "2", "3", "3-complete"})
+@ValueSource(strings = {"1", "2", "2-released", "2-upgraded-to-3", "3", "3-complete", "3-released"})
 class ReleasedFormatTest {
-  /** The first sample of version 3 has no fence, no fixed id and one copy per progress file. */
+  /**
+   * The first sample of version 3 has no fence, no fixed id and one copy per progress file.
+   * Versions 0.2.0 and 0.3.0 wrote the released ones, and 0.3.0 ran on that of 0.2.0 for the
+   * upgraded one.
+   */
   @Parameter String formatVersion;
 
   @TempDir Path directory;
@@ -35,11 +43,8 @@ class ReleasedFormatTest {
   @Test
   void startsNodesOnReleasedDataDirectories() throws Exception {
     FormatSample sample = extractSample();
-    var topology = FormatSample.createTopology(/* gatewayCount= */ 1);
-    try (var cluster = new ProcessCluster(directory, topology)) {
-      ClusterConfig config =
-          topology.withBasePort(cluster.getBasePort()).createConfig(sample.clusterId());
-      config.save(cluster.getClusterFile());
+    try (var cluster = sample.createCluster(directory)) {
+      ClusterConfig config = ClusterConfig.load(cluster.getClusterFile());
       Map<String, Long> unindexedCounts = new TreeMap<>();
       for (String nodeId : config.toTopology().getNodeIds(Role.STORAGE)) {
         unindexedCounts.put(nodeId, countUnindexedFiles(config.getNode(nodeId)));
@@ -47,21 +52,32 @@ class ReleasedFormatTest {
 
       cluster.startNodes();
 
-      try (var client = cluster.connectClient()) {
-        assertThat(FormatSample.readRecords(client)).isEqualTo(sample.records());
-        checkCounters(client, sample);
-        checkIdempotencyKeys(client, sample);
-        sample
-            .positionsByTransactionId()
-            .forEach((id, position) ->
-                assertThat(client.resolveOutcome(id)).contains(new Position(position)));
-        assertThat(client.resolveOutcome(sample.abortedTransactionId())).isEmpty();
-      }
-      assertThat(
-              FormatSample.formatEntries(
-                  FormatSample.readLog(cluster, sample.firstOffset(), sample.lastOffset())))
-          .isEqualTo(sample.entries());
+      checkContents(cluster, sample);
       checkNothingWasDamaged(cluster, config, unindexedCounts);
+    }
+  }
+
+  /** The simulator interrupts the first start at each disk operation, but has no old entries. */
+  @Test
+  void startsNodesAfterFirstStartWasKilled() throws Exception {
+    FormatSample sample = extractSample();
+    try (var cluster = sample.createCluster(directory)) {
+      CommandResult.runCommand("upgrade", "adopt", "--config", cluster.getClusterFile())
+          .assertSuccess();
+      Path stateFile = directory.resolve("data/storage-1/storage.state");
+      byte[] oldState = Files.readAllBytes(stateFile);
+      cluster.launchNodes();
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () ->
+              Arrays.equals(Files.readAllBytes(stateFile), oldState)
+                  ? Optional.of("file=" + stateFile + " is unchanged")
+                  : Optional.empty());
+      cluster.killNodes();
+
+      cluster.startNodes();
+
+      checkContents(cluster, sample);
     }
   }
 
@@ -80,8 +96,24 @@ class ReleasedFormatTest {
   }
 
   private FormatSample extractSample() throws Exception {
-    return FormatSample.extractArchive(
-        Path.of("src/test/resources/formats/version-" + formatVersion + ".tar.gz"), directory);
+    return FormatSample.extractArchive(formatVersion, directory);
+  }
+
+  private void checkContents(ProcessCluster cluster, FormatSample sample) throws Exception {
+    try (var client = cluster.connectClient()) {
+      assertThat(FormatSample.readRecords(client)).isEqualTo(sample.records());
+      checkCounters(client, sample);
+      checkIdempotencyKeys(client, sample);
+      sample
+          .positionsByTransactionId()
+          .forEach((id, position) ->
+              assertThat(client.resolveOutcome(id)).contains(new Position(position)));
+      assertThat(client.resolveOutcome(sample.abortedTransactionId())).isEmpty();
+    }
+    assertThat(
+            FormatSample.formatEntries(
+                FormatSample.readLog(cluster, sample.firstOffset(), sample.lastOffset())))
+        .isEqualTo(sample.entries());
   }
 
   private void checkIdempotencyKeys(SealstoreClient client, FormatSample sample) {
