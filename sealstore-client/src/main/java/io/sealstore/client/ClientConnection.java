@@ -3,6 +3,7 @@ package io.sealstore.client;
 import io.netty.channel.EventLoop;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.request.RequestChannel;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.transport.ClusterAddresses;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,8 +38,24 @@ public final class ClientConnection implements AutoCloseable {
    */
   public static ClientConnection openOnEventLoop(
       EventLoop eventLoop, ClientConfig config, ClusterAddresses addresses, String gatewayId) {
-    return new ClientThread(eventLoop, addresses, config.listGatewayIds())
-        .createConnection(0, gatewayId);
+    return openOnEventLoop(eventLoop, config, addresses, gatewayId, LogIds.NONE);
+  }
+
+  /**
+   * Like the method without {@code logId}, for a server whose other threads have been served by
+   * that log. The first read then needs no barrier.
+   *
+   * @hidden
+   */
+  public static ClientConnection openOnEventLoop(
+      EventLoop eventLoop,
+      ClientConfig config,
+      ClusterAddresses addresses,
+      String gatewayId,
+      long logId) {
+    var thread = new ClientThread(eventLoop, addresses, config.listGatewayIds());
+    thread.setLogId(logId);
+    return thread.createConnection(0, gatewayId);
   }
 
   /**

@@ -54,6 +54,11 @@ final class ClientThread implements ClientHost {
     });
   }
 
+  /** Must precede the first request. */
+  void setLogId(long logId) {
+    host.getEnvironment().setLogId(logId);
+  }
+
   void close() {
     host.close();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientConnection;
 import io.sealstore.client.config.Address;
@@ -18,6 +19,7 @@ import io.sealstore.http.server.HttpLimits;
 import io.sealstore.http.server.HttpListener;
 import io.sealstore.http.server.Route;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.AdminClient;
 import io.sealstore.transport.ClusterAddresses;
@@ -26,6 +28,7 @@ import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,8 @@ public final class HttpService implements AutoCloseable {
   private final @Nullable Credentials credentials;
   private final NodeConfig node;
   private final DeletionBudget deletions;
+  private final IdentityHashMap<EventLoop, AsyncSealstoreClient> clientsByEventLoop =
+      new IdentityHashMap<>();
   private @Nullable AdminClient admin;
   private @Nullable Channel serverChannel;
 
@@ -135,6 +140,25 @@ public final class HttpService implements AutoCloseable {
     }
   }
 
+  /**
+   * The service counts as one client, so a thread starts in the log that all others use. Otherwise
+   * its first stale read would need a barrier, which fails during an outage (rule 15).
+   */
+  private synchronized ClientConnection openConnection(
+      EventLoop eventLoop, ClientConfig config, ClusterAddresses addresses) {
+    List<Long> logIds =
+        clientsByEventLoop.values().stream()
+            .map(AsyncSealstoreClient::getLogId)
+            .filter(id -> id != LogIds.NONE)
+            .distinct()
+            .toList();
+    long logId = logIds.size() == 1 ? logIds.getFirst() : LogIds.NONE;
+    var connection =
+        ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id(), logId);
+    clientsByEventLoop.put(eventLoop, connection.createClient());
+    return connection;
+  }
+
   /** Runs at the first connection, so that a node's start loads no JSON or HTTP classes. */
   private List<Route> createRoutes(EventLoop eventLoop) {
     ClientConfig config = currentConfig.get();
@@ -148,9 +172,7 @@ public final class HttpService implements AutoCloseable {
     if (node.hasRole(Role.GATEWAY)) {
       routes.addAll(
           ApiRoutes.createRoutes(
-              () -> ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id()),
-              eventLoop,
-              deletions));
+              () -> openConnection(eventLoop, config, addresses), eventLoop, deletions));
     }
     return routes;
   }

@@ -13,15 +13,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale reads at a gateway with two HTTP threads, which take new connections in turn. */
 @Timeout(180)
 class HttpStaleReadTest {
   @Test
-  @ExpectedToFail(
-      value = "http-stale-read-fails-on-new-connection: each thread is a client of its own",
-      withExceptions = AssertionError.class)
   void answersNewConnectionsDuringOutage(@TempDir Path directory) throws Exception {
     try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(0))) {
       ProcessBuilder command = CommandResult.createCommand(cluster.getStartArguments());
