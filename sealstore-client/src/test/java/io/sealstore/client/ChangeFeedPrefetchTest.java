@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.log.LogIds;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a subscriber gets after a break, from a log whose pages have one entry each. */
 class ChangeFeedPrefetchTest {
@@ -96,14 +96,13 @@ class ChangeFeedPrefetchTest {
     assertThat(restoredFeed.readPage().resumePosition().getOffset()).isEqualTo(lastOffset);
   }
 
+  /** A feed that is opened with a log id leaves the check of that id to its client. */
   @Test
-  @ExpectedToFail(
-      value = "idle-client-feed-refuses-valid-position: a position names no log",
-      withExceptions = NotAppliedException.class)
   void startsAtOtherClientsPositionOfNewLogThatClientHasNotNoticed() {
     lastOffset = 2;
     var positionOfNewLog = new Position(Position.getSnapshotAt(1));
-    var newFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, positionOfNewLog, Set.of());
+    var newFeed =
+        new ChangeFeed(client, TransactionOptions.DEFAULT, positionOfNewLog, LogIds.NONE, Set.of());
     logId++;
 
     assertThat(newFeed.readPage().resumePosition().getOffset()).isEqualTo(lastOffset);

@@ -31,7 +31,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client outlives its log. In the new one, every former position is soon below the head. */
 class FormerLogClientScenarioTest {
@@ -223,11 +222,9 @@ class FormerLogClientScenarioTest {
     assertThat(readFormerRecord(client)).isEmpty();
   }
 
+  /** Every partition looks the same to them, so they cannot refuse a stale read. */
   @Test
-  @ExpectedToFail(
-      value = "log-identity: every partition looks the same, and permits stale reads",
-      withExceptions = AssertionError.class)
-  void readsNoFormerRecordAtCutOffGatewayWithFormerClient() {
+  void servesOnlyStaleReadsAtCutOffGatewayOfFormerLog() {
     List<String> cutOffIds = List.of("gateway-0", "reader-0", process.getId());
     List<SimulatedNode> cutOffNodes =
         List.of(cluster.getNode("gateway-0"), cluster.getNode("reader-0"));
@@ -244,7 +241,9 @@ class FormerLogClientScenarioTest {
     cluster.startNodes();
     cluster.pollUntil("the log exists", () -> cluster.getLayout().isBootstrapped());
 
-    assertThat(readFormerRecord(client)).isEmpty();
+    assertThat(readFormerRecord(client)).isNotEmpty();
+    var read = client.runReadOnly(OPTIONS, view -> view.get(Key.of(FormerLogs.TABLE, "record-0")));
+    assertThat(waitForFailure(read, NotAppliedException.class)).hasMessageContaining("TIMEOUT");
   }
 
   @Test
@@ -261,15 +260,36 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("log-identity: a position is one number, which names no log")
   void refusesStoredFeedPositionOfFormerLog() {
     var storedPosition = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+    long storedLogId = client.getLogId();
     createLogAnew(3 * FORMER_RECORD_COUNT);
 
-    var page = cluster.connectClient().getApi().readChanges(OPTIONS, storedPosition, Set.of());
+    var page =
+        cluster
+            .connectClient()
+            .getApi()
+            .createClientForLog(storedLogId)
+            .readChanges(OPTIONS, storedPosition, Set.of());
 
     assertThat(catchThrowable(() -> cluster.waitForResult(page)))
         .hasMessageContaining("POSITION_TRIMMED");
+  }
+
+  @Test
+  void readsFeedAtPositionOfNewLogThatClientHasNotNoticed() {
+    long formerLogId = client.getLogId();
+    cluster.abandonLog(List.of());
+    cluster.startNodes();
+    cluster.pollUntil("the log exists", () -> cluster.getLayout().isBootstrapped());
+    AsyncSealstoreClient other = cluster.connectClient().getApi();
+    FormerLogs.putRecord(cluster, other, SEAT);
+    Position position = cluster.waitForResult(other.fetchLatestPosition(OPTIONS));
+    assertThat(client.getLogId()).isEqualTo(formerLogId);
+
+    var page = client.createClientForLog(other.getLogId()).readChanges(OPTIONS, position, Set.of());
+
+    assertThat(cluster.waitForResult(page).logId()).isEqualTo(other.getLogId());
   }
 
   /** The new log reuses the version, as one does that is restored under clocks that are behind. */

@@ -79,7 +79,7 @@ class AdoptionTest {
     List<NodeConfig> nodes = ClusterConfig.load(cluster.getClusterFile()).nodes();
     List<Path> hosts = new ArrayList<>();
     for (int hostIndex = 0; hostIndex < HOST_COUNT; hostIndex++) {
-      Path host = otherDirectory.resolve("host-" + hostIndex);
+      Path host = directory.resolve("host-" + hostIndex);
       Files.createDirectories(host.resolve("data"));
       Files.copy(cluster.getClusterFile(), host.resolve("cluster.toml"));
       for (int index = hostIndex; index < nodes.size(); index += HOST_COUNT) {
@@ -124,11 +124,11 @@ class AdoptionTest {
   @Test
   void changesNothingIfDirectoriesContradictEachOther() throws Exception {
     extractSample("2-released");
-    mountDirectoryOfSample("2-upgraded-to-3", "data/storage-6");
+    mountDirectoryOfSample("2-upgraded-to-3", "data/layout-3");
     Map<Path, Integer> hashes = hashDataFiles();
 
-    runAdopt(directory).assertFailure("node=storage-6 has reached epoch=");
-    runCommand(cluster.getStartArguments()).assertFailure("node=storage-6");
+    runAdopt(directory).assertFailure("nodes=[layout-3] belong to its log");
+    runCommand(cluster.getStartArguments()).assertFailure("Nothing was changed");
 
     assertThat(hashDataFiles()).isEqualTo(hashes);
   }
