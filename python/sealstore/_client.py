@@ -21,9 +21,6 @@ from ._values import convert_to_millis, decode_bytes, decode_key, decode_record,
 # The gateway gives these before it compares the reads.
 INVALID_WRITE_REASONS = ("invalid_request", "body_too_large")
 
-# The largest keys of one page stay below the size limit of a transaction.
-DELETION_PAGE_SIZE = 2048
-
 
 class Client:
     """A thread-safe client. A process needs only one.
@@ -103,26 +100,29 @@ class Client:
         deleted_count = 0
         deadline = Deadline(self._timeout_seconds)
         key_range = encode_range(Key(table, partition_key, prefix))
-        request: Json | None = key_range | {"limit": DELETION_PAGE_SIZE} | self._fetch_deletion_bound(deadline)
+        bound = self._fetch_deletion_bound(deadline)
+        position = bound["throughPosition"]
+        request: Json | None = key_range | bound
         while request is not None:
             try:
-                page = self._gateways.send_deletion("delete-range", request, deadline)
+                page = self._gateways.send_deletion("delete-range", request, position, deadline)
             except NotAppliedError as error:
                 if deleted_count == 0:
                     raise
                 raise OutcomeUnknownError(f"the deletion stopped after deleted_count={deleted_count}: {error}") from error
             deleted_count += page["deletedCount"]
             deadline = Deadline(self._timeout_seconds)
-            request = page.get("next")
+            request, position = page.get("next"), page["position"]
         return deleted_count
 
     def delete_idempotency_key(self, name: str) -> bool:
         """Forgets an idempotency key, so that it can commit again, and returns whether it existed."""
-        return self._delete_idempotency_keys({"key": name}) > 0
+        return self._delete_idempotency_keys({"key": name}, None) > 0
 
     def delete_idempotency_keys(self, prefix: str) -> int:
         """Forgets the idempotency keys whose names start with prefix, and returns their number."""
-        return self._delete_idempotency_keys({"prefix": prefix})
+        # One request deletes any number of keys, so its silence does not soon indicate a failure.
+        return self._delete_idempotency_keys({"prefix": prefix}, self._timeout_seconds / 2)
 
     def run_transaction(
         self,
@@ -237,10 +237,13 @@ class Client:
         reply = self._gateways.send_request("position", {}, deadline)
         return {"throughPosition": reply["position"], "logId": reply["logId"]}
 
-    def _delete_idempotency_keys(self, request: Json) -> int:
+    def _delete_idempotency_keys(self, request: Json, request_timeout_seconds: float | None) -> int:
         deadline = Deadline(self._timeout_seconds)
-        request = request | self._fetch_deletion_bound(deadline)
-        return int(self._gateways.send_deletion("delete-idempotency-keys", request, deadline)["deletedCount"])
+        bound = self._fetch_deletion_bound(deadline)
+        reply = self._gateways.send_deletion(
+            "delete-idempotency-keys", request | bound, bound["throughPosition"], deadline, request_timeout_seconds
+        )
+        return int(reply["deletedCount"])
 
 
 def is_interruption(error: BaseException) -> bool:

@@ -190,21 +190,25 @@ class Gateways:
                     raise
                 deadline.wait_for_retry(error)
 
-    def send_deletion(self, operation: str, body: Json, deadline: Deadline) -> Json:
-        """Does not repeat a request without a reply, because the count of its deleted records would be lost."""
+    def send_deletion(
+        self, operation: str, body: Json, position: str, deadline: Deadline, timeout_seconds: float | None = None
+    ) -> Json:
+        """A repeat counts the records at position, which precedes the first copy, because that may have deleted them."""
         may_have_copy = False
         try:
             while True:
                 try:
-                    return self.send_once(operation, body, deadline, MAX_TIMEOUT_SECONDS)
-                except NotAppliedError as error:
-                    may_have_copy |= is_single_copy_refusal(error)
+                    return self.send_once(operation, body, deadline, timeout_seconds)
+                except (NotAppliedError, OutcomeUnknownError) as error:
+                    if isinstance(error, OutcomeUnknownError) or is_single_copy_refusal(error):
+                        may_have_copy = True
+                        body = body | {"options": {"atPosition": position} | body.get("options", {})}
                     if not is_gateway_failure(error):
                         raise
                     deadline.wait_for_retry(error)
         except NotAppliedError as error:
             if may_have_copy:
-                raise OutcomeUnknownError(f"the deletion was refused, but a proxy may have repeated it: {error}") from error
+                raise OutcomeUnknownError(f"the deletion has failed, but another copy may take effect: {error}") from error
             raise
 
     def send_once(self, operation: str, body: Json, deadline: Deadline, timeout_seconds: float | None = None) -> Json:

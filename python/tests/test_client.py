@@ -819,11 +819,24 @@ class ClientTest(unittest.TestCase):
 
     def test_reports_unknown_outcome_of_interrupted_deletion(self):
         refusal = create_refusal(507, "disk_full")
-        for faults in ([drop_reply], [lambda forward: forward(), lambda _: refusal]):
+        for faults in ([drop_reply, deny_request], [lambda forward: forward(), lambda _: refusal]):
             self.fill_partition(2100)
             with self.assertRaises(OutcomeUnknownError):
                 self.connect_with_faults(faults).delete_range("python-test", self.partition)
             self.assertEqual(len(self.client.scan("python-test", self.partition)), 2100 - 2048)
+
+    def test_counts_records_of_deletion_whose_request_or_reply_is_lost(self):
+        for faults in ([drop_reply], [None, drop_reply], [lambda _: None], [drop_reply, None, drop_reply]):
+            self.fill_partition(2100)
+            self.assertEqual(self.connect_with_faults(faults).delete_range("python-test", self.partition), 2100)
+            self.assertEqual(self.client.scan("python-test", self.partition), [])
+
+    def test_counts_idempotency_keys_of_deletion_whose_reply_is_lost(self):
+        for name in ("/a1", "/a2", "/b"):
+            self.client.run_transaction(self.increment_seat, idempotency_key=IdempotencyKey(self.partition + name))
+        client = self.connect_with_faults(itertools.cycle([drop_reply, None]))
+        self.assertEqual([client.delete_idempotency_keys(self.partition + "/a") for _ in range(2)], [2, 0])
+        self.assertEqual([client.delete_idempotency_key(self.partition + "/b") for _ in range(2)], [True, False])
 
     def test_reports_unknown_outcome_of_deletion_whose_repeat_by_proxy_is_refused(self):
         for refusal in (create_refusal(507, "disk_full"), create_refusal(503, "overloaded")):
@@ -865,7 +878,7 @@ class ClientTest(unittest.TestCase):
         delayed_deletions = []
         sell_seat_once()
         for delete_data in deletions:
-            client = self.connect_with_faults([delayed_deletions.append])
+            client = self.connect_with_faults([delayed_deletions.append, deny_request])
             self.assertRaises(OutcomeUnknownError, delete_data, client)
             delete_data(client)
         self.assertTrue(sell_seat_once().value)

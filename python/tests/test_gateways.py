@@ -125,7 +125,7 @@ class GatewaysTest(unittest.TestCase):
     def test_sends_no_deletion_on_connection_that_gateway_has_closed(self):
         server = self.start_server(reply=b'{"deletedCount": 7}')
         client = self.create_client(server)
-        deletion = ("delete-range", {}, Deadline(TIMEOUT_SECONDS))
+        deletion = ("delete-range", {}, "4095", Deadline(TIMEOUT_SECONDS))
         for _ in range(2):
             client._gateways.send_deletion(*deletion)
         (connection,) = server.connections
@@ -149,7 +149,6 @@ class GatewaysTest(unittest.TestCase):
     def test_completes_slow_scan_with_long_timeout(self):
         self.assert_slow_scan_completes(TIMEOUT_SECONDS)
 
-    @unittest.expectedFailure  # python-deletion-waits-for-silent-gateway
     def test_leaves_gateway_that_is_silent_during_deletion(self):
         reply = b'{"position": "4096", "logId": "1", "deletedCount": 7}'
         silent_server = self.start_server(reply=reply, handler_class=SilentDeletionHandler)

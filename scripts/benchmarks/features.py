@@ -84,7 +84,7 @@ class HttpCalls:
             self.post_request("commit", {"puts": puts, "deletes": [self.key]})
 
     def delete_range(self):
-        deleted_count, request = 0, self.key | {"limit": BATCH_SIZE}
+        deleted_count, request = 0, self.key
         while request:
             reply = self.post_request("delete-range", request)
             deleted_count, request = deleted_count + reply["deletedCount"], reply.get("next")

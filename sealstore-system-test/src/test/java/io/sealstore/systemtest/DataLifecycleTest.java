@@ -41,6 +41,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Expiry, idempotency keys, counters and range deletes, through Java and HTTP. */
 @ExtendWith(SharedCluster.class)
@@ -307,10 +308,20 @@ class DataLifecycleTest {
     JsonNode page =
         postJson(
             "delete-range",
-            Map.of("table", table, "partitionKey", "p", "prefix", "b", "limit", 14_000));
+            Map.of(
+                "table",
+                table,
+                "partitionKey",
+                "p",
+                "prefix",
+                "b",
+                "limit",
+                14_000,
+                "idempotencyKey",
+                table));
     assertThat(page.get("deletedCount").asInt()).isEqualTo(14_000);
-    assertThat(postJson("delete-range", page.get("next")).get("deletedCount").asInt())
-        .isEqualTo(1000);
+    var next = ((ObjectNode) page.get("next")).put("idempotencyKey", table + "-next");
+    assertThat(postJson("delete-range", next).get("deletedCount").asInt()).isEqualTo(1000);
     assertThat(client.deleteRange(DEFAULT, query.withLimit(3000))).isEqualTo(3000);
     assertThat(client.deleteRange(DEFAULT, query)).isEqualTo(12_000);
     assertThat(listSortKeys()).isEmpty();

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON API of a gateway process. {@link DocumentationTest} covers the documented examples. */
 @ExtendWith(SharedCluster.class)
@@ -172,6 +174,19 @@ class HttpApiTest {
           delete-range | {"table": "t", "partitionKey": "", "prefix": "a", "from": "b"} | cannot be combined
           delete-range | {"table": "t", "partitionKey": "", "prefix": "\\ud83d"} | surrogate
           delete-idempotency-keys | {"prefix": "\\ud83d"}       | surrogate
+          delete-range | {"table": "t", "partitionKey": "", "limit": 10} | limit needs an idempotencyKey
+          read    | {"keys": [KEY], "options": {"atPosition": "-1"}} | atPosition=-1
+          read    | {"keys": [KEY], "options": {"atPosition": 1, "barrier": true}} | cannot be combined
+          read    | {"keys": [KEY], "options": {"retryToken": "a"}} | needs options.remainingMillis
+          read    | {"keys": [KEY], "options": {"retryToken": "a", "remainingMillis": 1}} | retryToken has a wrong
+          commit  | {"deletes": [KEY], "options": {"atPosition": 1}} | readSet.position
+          commit  | {"deletes": [KEY], "readSet": {"keys": [KEY]}} | readSet.position: the field is required
+          commit  | {"deletes": [KEY], "readSet": {"position": 0}} | readSet.position=0
+          commit  | {"deletes": [KEY], "readSet": {"position": 1}, "conditions": []} | cannot be combined
+          commit  | {"deletes": [KEY], "readSet": {"position": 1}, "options": {"remainingMillis": 1}} | needs the retryToken
+          retry   | {"options": {"remainingMillis": 1}}         | queued=true
+          scan-table | {"table": "t", "cursor": "a"}            | cursor has a wrong
+          scan-table | {"table": "$idempotency"}                | reserved
           read    | {"keys": []}                                | keyCount=0
           read    | {"keys": [KEY], "options": {"priority": "x"}} | priority=x
           scan    | {"table": "$idempotency", "partitionKey": ""} | reserved
@@ -190,15 +205,16 @@ class HttpApiTest {
 
   @Test
   void keepsRecordsAboveThroughPositionOnEveryPageOfDeletion() throws Exception {
-    for (String sortKey : List.of("a", "b", "c")) {
-      commitPut(createKey(sortKey), "old");
-    }
+    var puts =
+        Stream.concat(Stream.of("a", "c"), IntStream.range(0, 5000).mapToObj(index -> "b" + index))
+            .map(sortKey -> Map.of("key", createKey(sortKey), "value", "old"))
+            .toList();
+    gateway.postJson("/v1/commit", Map.of("puts", puts)).parseJson(200);
     JsonNode through = gateway.postJson("/v1/position", Map.of()).parseJson(200).get("position");
     commitPut(createKey("a"), "new");
     commitPut(createKey("c"), "new");
 
-    Object request =
-        Map.of("table", table, "partitionKey", "p", "limit", 1, "throughPosition", through);
+    Object request = Map.of("table", table, "partitionKey", "p", "throughPosition", through);
     while (request != null) {
       request = gateway.postJson("/v1/delete-range", request).parseJson(200).get("next");
     }
@@ -221,7 +237,9 @@ class HttpApiTest {
     gateway.postJson("/v1/scan", request).parseJson(400);
     request.put("limit", 2);
     gateway.postJson("/v1/delete-range", request).parseJson(422);
-    gateway.postJson("/v1/delete-range", first.get("next")).parseJson(200);
+    gateway.postJson("/v1/delete-range", first.get("next")).parseJson(400);
+    var next = ((ObjectNode) first.get("next")).put("idempotencyKey", table + "-next");
+    gateway.postJson("/v1/delete-range", next).parseJson(200);
 
     JsonNode page =
         gateway.postJson("/v1/scan", Map.of("table", table, "partitionKey", "p")).parseJson(200);

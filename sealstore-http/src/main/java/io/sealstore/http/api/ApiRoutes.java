@@ -32,7 +32,8 @@ public final class ApiRoutes {
       Supplier<ClientConnection> connectionFactory, Executor eventLoop, DeletionBudget deletions) {
     var clients = new ApiClients(connectionFactory);
     var reads = new ReadHandler(clients::getSharedClient);
-    var commits = new CommitHandler(clients::getSharedClient, deletions);
+    var commits = new CommitHandler(clients::getSharedClient);
+    var deleter = new DeletionHandler(clients::getSharedClient, deletions);
     var reservations = new ReservationHandler(clients::getSharedClient);
     var pages = new ChangePages();
     return List.of(
@@ -55,12 +56,12 @@ public final class ApiRoutes {
         Route.ofPost(
             "/v1/unreserve", Access.READ_WRITE, UnreserveRequest.class, reservations::releaseTurn),
         Route.ofPost(
-            "/v1/delete-range", Access.READ_WRITE, ScanRequest.class, commits::deleteRange),
+            "/v1/delete-range", Access.READ_WRITE, ScanRequest.class, deleter::deleteRange),
         Route.ofPost(
             "/v1/delete-idempotency-keys",
             Access.READ_WRITE,
             DeleteIdempotencyKeysRequest.class,
-            commits::deleteIdempotencyKeys),
+            deleter::deleteIdempotencyKeys),
         // A lookup cancels a transaction that is still undecided.
         Route.ofPost(
             "/v1/outcome", Access.READ_WRITE, OutcomeRequest.class, commits::resolveOutcome),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.http.json.Required;
@@ -183,6 +184,7 @@ interface Bodies {
       @Nullable Boolean barrier,
       @Nullable Long minimumPosition,
       @Nullable Long atPosition,
+      @Nullable Long logId,
       @Nullable Integer remainingMillis,
       @Nullable String retryToken) {
     /** A request holds its connection and its memory for this long. */
@@ -192,9 +194,28 @@ interface Bodies {
     static TransactionOptions toTransactionOptions(@Nullable Options options) {
       if (options != null && options.atPosition != null) {
         throw new IllegalArgumentException(
-            "options.atPosition is valid only for a read or a scan; a commit has readSet.position");
+            "options.atPosition is valid only for a read, scan or deletion;"
+                + " a commit has readSet.position");
       }
       return toReadOptions(options);
+    }
+
+    static TransactionOptions toWriteOptions(@Nullable Options options) {
+      return rejectStaleReads(toTransactionOptions(options));
+    }
+
+    static TransactionOptions rejectStaleReads(TransactionOptions options) {
+      if (options.readMode() == ReadMode.STALE) {
+        throw new IllegalArgumentException("options.stale=true is not valid for a commit");
+      }
+      return options;
+    }
+
+    /** Returns a client that refuses any other log than that of {@code options.logId}, if any. */
+    static AsyncSealstoreClient bindClient(AsyncSealstoreClient client, @Nullable Options options) {
+      return options == null || options.logId == null
+          ? client
+          : client.createClientForLog(options.logId);
     }
 
     static TransactionOptions toReadOptions(@Nullable Options options) {

@@ -32,16 +32,21 @@ final class ChangeStream {
   private final Executor eventLoop;
   private final Set<String> tables;
   private final @Nullable Position start;
-  private long logId = LogIds.NONE;
+  private long logId;
 
   ChangeStream(
       AsyncSealstoreClient client, ChangePages pages, Executor eventLoop, Request request) {
-    request.checkParameters(Set.of("table", "after"));
+    request.checkParameters(Set.of("table", "after", "logId"));
     this.client = client;
     this.pages = pages;
     this.eventLoop = eventLoop;
     this.tables = Set.copyOf(request.getParameter("table"));
     this.start = findStart(request);
+    List<String> logIds = request.getParameter("logId");
+    this.logId =
+        logIds.isEmpty()
+            ? LogIds.NONE
+            : Int64Format.parseDecimal("logId", String.join(",", logIds));
     tables.forEach(Key::checkTable);
   }
 

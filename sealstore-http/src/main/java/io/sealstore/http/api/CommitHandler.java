@@ -3,15 +3,9 @@ package io.sealstore.http.api;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
-import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
-import io.sealstore.client.AsyncTransaction;
-import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
-import io.sealstore.client.RangeDeletion;
-import io.sealstore.client.ReadMode;
-import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
@@ -19,26 +13,20 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.http.api.Bodies.Addition;
 import io.sealstore.http.api.Bodies.CommitRequest;
 import io.sealstore.http.api.Bodies.CommitResponse;
-import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
-import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysResponse;
-import io.sealstore.http.api.Bodies.DeleteRangeResponse;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.OutcomeResponse;
 import io.sealstore.http.api.Bodies.Put;
 import io.sealstore.http.api.Bodies.RollbackRequest;
 import io.sealstore.http.api.Bodies.RollbackResponse;
-import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.api.Bodies.TransactionIdRequest;
 import io.sealstore.http.api.Bodies.TransactionIdResponse;
-import io.sealstore.http.server.HttpFailure;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.Contention;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -47,23 +35,16 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Commits conditional transactions and deletions, and looks up outcomes. */
+/** Ends transactions, and looks up outcomes. */
 final class CommitHandler {
-  private static final int DEFAULT_DELETE_LIMIT = 1000;
-
-  /** How many keys the client library deletes in one transaction. */
-  private static final int IDEMPOTENCY_KEYS_PER_PAGE = 2048;
-
   private final Supplier<AsyncSealstoreClient> client;
-  private final DeletionBudget deletions;
 
-  CommitHandler(Supplier<AsyncSealstoreClient> client, DeletionBudget deletions) {
+  CommitHandler(Supplier<AsyncSealstoreClient> client) {
     this.client = client;
-    this.deletions = deletions;
   }
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
-    TransactionOptions options = request.addKeyTo(createOptions(request.options()));
+    TransactionOptions options = request.addKeyTo(Options.toWriteOptions(request.options()));
     if (request.storedResult() != null && request.idempotencyKey() == null) {
       throw new IllegalArgumentException("storedResult needs an idempotencyKey");
     }
@@ -83,7 +64,7 @@ final class CommitHandler {
 
   /** Ends a transaction that writes nothing: its turn, and its idempotency key. */
   CompletionStage<RollbackResponse> rollBackTransaction(RollbackRequest request) {
-    TransactionOptions options = request.addKeyTo(createOptions(request.options()));
+    TransactionOptions options = request.addKeyTo(Options.toWriteOptions(request.options()));
     RetryState state = RetryState.parseOptions(request.options());
     // The turn has reserved the idempotency key too, so it ends first.
     CompletionStage<?> release =
@@ -119,7 +100,7 @@ final class CommitHandler {
               : "readSet with options.remainingMillis needs the retryToken of its last read");
     }
     return LostAttempts.handleCommit(
-        SnapshotClient.of(client.get())
+        SnapshotClient.of(Options.bindClient(client.get(), request.options()))
             .commitAttempt(
                 options,
                 request.transactionId(),
@@ -136,78 +117,21 @@ final class CommitHandler {
     Long reservationId = request.reservationId();
     Consumer<WriteOperations> writer = createWriter(request);
     String transactionId = request.transactionId();
+    AsyncSealstoreClient current = Options.bindClient(client.get(), request.options());
     if (reservationId != null) {
-      return client
-          .get()
+      return current
           .getReservation(reservationId)
           .commitConditionally(options, transactionId, preconditions, writer);
     }
     return transactionId == null
-        ? client.get().commitConditionally(options, preconditions, writer)
-        : client.get().commitConditionally(options, transactionId, preconditions, writer);
-  }
-
-  CompletionStage<DeleteRangeResponse> deleteRange(ScanRequest request) {
-    ScanQuery query =
-        ScanRequests.createQuery(request, Limits.MAX_TRANSACTION_KEYS, DEFAULT_DELETE_LIMIT);
-    TransactionOptions options = createDeletionOptions(request, query);
-    Position through = createBound(request.throughPosition());
-    Function<AsyncTransaction, CompletionStage<RangeDeletion>> function =
-        tx ->
-            tx.deleteRange(query, through)
-                .thenApply(deletion -> {
-                  if (options.idempotencyKey() != null) {
-                    StoredDeletions.storeResult(tx, deletion);
-                  }
-                  return deletion;
-                });
-    return createResponse(
-        deletions
-            .runDeletion(
-                query.getLimit(),
-                request.partitionKey().length,
-                () -> selectClient(request.logId()).runTransaction(options, function))
-            .exceptionallyCompose(
-                failure -> CompletableFuture.failedStage(convertFailure(request, failure)))
-            .thenApply(result -> {
-              RangeDeletion deletion =
-                  result.isDuplicate()
-                      ? StoredDeletions.decodeResult(result, query)
-                      : result.value();
-              return Map.entry(result.position(), deletion);
-            }),
-        result ->
-            new DeleteRangeResponse(
-                result.getKey().value(),
-                result.getValue().deletedCount(),
-                ScanRequests.createNextRequest(request, result.getValue().nextQuery())));
-  }
-
-  CompletionStage<DeleteIdempotencyKeysResponse> deleteIdempotencyKeys(
-      DeleteIdempotencyKeysRequest request) {
-    TransactionOptions options = createOptions(request.options());
-    Position through = createBound(request.throughPosition());
-    String prefix = request.prefix();
-    if (request.key() != null && prefix == null) {
-      return createResponse(
-          selectClient(request.logId()).deleteIdempotencyKey(options, request.key(), through),
-          existed -> new DeleteIdempotencyKeysResponse(existed ? 1 : 0));
-    }
-    if (request.key() == null && prefix != null) {
-      return createResponse(
-          deletions.runDeletion(
-              IDEMPOTENCY_KEYS_PER_PAGE,
-              /* partitionKeyBytes= */ 3,
-              () -> selectClient(request.logId()).deleteIdempotencyKeys(options, prefix, through)),
-          DeleteIdempotencyKeysResponse::new);
-    }
-    throw new IllegalArgumentException("exactly one of key and prefix is required");
+        ? current.commitConditionally(options, preconditions, writer)
+        : current.commitConditionally(options, transactionId, preconditions, writer);
   }
 
   CompletionStage<TransactionIdResponse> createTransactionId(TransactionIdRequest request) {
     AsyncSealstoreClient current = client.get();
     return current
-        .createTransactionId(createOptions(request.options()))
+        .createTransactionId(Options.toWriteOptions(request.options()))
         .thenApply(transactionId -> new TransactionIdResponse(transactionId, current.getLogId()));
   }
 
@@ -229,43 +153,6 @@ final class CommitHandler {
         throw new IllegalStateException("cannot create the response to a committed write", e);
       }
     });
-  }
-
-  private static TransactionOptions createOptions(@Nullable Options requested) {
-    TransactionOptions options = Options.toTransactionOptions(requested);
-    if (options.readMode() == ReadMode.STALE) {
-      throw new IllegalArgumentException("options.stale=true is not valid for a commit");
-    }
-    return options;
-  }
-
-  private static TransactionOptions createDeletionOptions(ScanRequest request, ScanQuery query) {
-    TransactionOptions options = createOptions(request.options());
-    return request.idempotencyKey() == null
-        ? options
-        : options.withIdempotencyKey(StoredDeletions.createKey(request.idempotencyKey(), query));
-  }
-
-  /** The positions of a cluster that was created anew lie below a former log's bound again. */
-  private AsyncSealstoreClient selectClient(@Nullable Long logId) {
-    return logId == null ? client.get() : client.get().createClientForLog(logId);
-  }
-
-  /** The first copy may have committed in the former log, and a restore may still bring it. */
-  private Throwable convertFailure(ScanRequest request, Throwable failure) {
-    Long logId = request.logId();
-    return request.idempotencyKey() != null
-            && logId != null
-            && LogIds.areConflicting(logId, client.get().getLogId())
-            && failure.getCause() instanceof NotAppliedException refusal
-            && refusal.getReason() == NotAppliedException.Reason.INVALID_REQUEST
-        ? HttpFailure.ofForgottenOutcome(
-            "logId=" + logId + " is not that of the cluster, which lacks this idempotencyKey")
-        : failure;
-  }
-
-  private static Position createBound(@Nullable Long throughPosition) {
-    return new Position(requireNonNullElse(throughPosition, Long.MAX_VALUE));
   }
 
   private static Consumer<WriteOperations> createWriter(CommitRequest request) {

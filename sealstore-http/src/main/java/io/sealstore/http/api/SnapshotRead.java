@@ -32,7 +32,7 @@ final class SnapshotRead {
   private final @Nullable Snapshot snapshot;
 
   SnapshotRead(AsyncSealstoreClient client, @Nullable Options requested) {
-    this.reader = SnapshotClient.of(client);
+    this.reader = SnapshotClient.of(Options.bindClient(client, requested));
     this.options = Options.toReadOptions(requested).withMaxReadBytes(MAX_READ_BYTES);
     this.state = RetryState.parseOptions(requested);
     this.snapshot = requested == null ? null : selectSnapshot(requested, state);

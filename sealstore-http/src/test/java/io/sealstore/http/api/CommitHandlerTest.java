@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-/** The handler with a client whose calls end only when the test completes them. */
+/** The handlers of writes, with a client whose calls end only when the test completes them. */
 class CommitHandlerTest {
   private final List<CompletableFuture<Object>> calls = new ArrayList<>();
   private final AsyncSealstoreClient client =
@@ -35,9 +35,12 @@ class CommitHandlerTest {
 
   @Test
   void refusesDeletionsWhoseKeysExceedTheBudgetUntilOneEnds() {
-    var handler = new CommitHandler(() -> client, new DeletionBudget(Limits.MAX_TRANSACTION_BYTES));
+    var handler =
+        new DeletionHandler(() -> client, new DeletionBudget(Limits.MAX_TRANSACTION_BYTES));
     ScanRequest range =
-        parseBody("{\"table\":\"t\",\"partitionKey\":\"p\",\"limit\":20000}", ScanRequest.class);
+        parseBody(
+            "{\"table\":\"t\",\"partitionKey\":\"p\",\"limit\":20000,\"idempotencyKey\":\"k\"}",
+            ScanRequest.class);
     var keys = parseBody("{\"prefix\":\"\"}", DeleteIdempotencyKeysRequest.class);
     var _ = handler.deleteRange(range);
 

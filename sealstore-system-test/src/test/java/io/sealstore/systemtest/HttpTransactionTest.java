@@ -1,0 +1,100 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
+
+/** Snapshots, read sets and final answers over several HTTP requests. */
+@ExtendWith(SharedCluster.class)
+@Timeout(120)
+class HttpTransactionTest {
+  private final HttpEndpoint gateway;
+  private final String table = "http-" + UUID.randomUUID();
+  private final Map<String, String> range = Map.of("table", table, "partitionKey", "p");
+  private final Map<String, String> seat =
+      Map.of("table", table, "partitionKey", "p", "sortKey", "seat");
+
+  HttpTransactionTest(ProcessCluster cluster) {
+    this.gateway = HttpEndpoint.ofNode(cluster, "gateway-1");
+  }
+
+  @Test
+  void readsAtPositionOfEarlierCommit() throws Exception {
+    var options = Map.of("atPosition", putSeat("free"));
+    putSeat("sold");
+
+    JsonNode read = postJson("read", Map.of("keys", List.of(seat), "options", options), 200);
+    JsonNode scan =
+        postJson("scan", Map.of("table", table, "partitionKey", "p", "options", options), 200);
+    List<String> tableValues = new ArrayList<>();
+    Object request = Map.of("table", table, "options", options);
+    while (request != null) {
+      JsonNode page = postJson("scan-table", request, 200);
+      tableValues.addAll(page.findValuesAsString("value"));
+      request = page.get("next");
+    }
+
+    assertThat(read.findValuesAsString("value")).containsExactly("free");
+    assertThat(scan.findValuesAsString("value")).containsExactly("free");
+    assertThat(tableValues).containsExactly("free");
+    assertThat(read.propertyNames()).containsExactly("position", "records", "counters");
+  }
+
+  @Test
+  void refusesPositionThatTheLogHasNotReached() throws Exception {
+    String position = "999999999999999";
+    var read = Map.of("keys", List.of(seat), "options", Map.of("atPosition", position));
+    var readSet = Map.of("position", position, "keys", List.of(seat));
+
+    assertThat(postJson("read", read, 409).get("message").asString()).contains(position);
+    assertThat(
+            postJson("commit", Map.of("readSet", readSet, "deletes", List.of(seat)), 409)
+                .get("message")
+                .asString())
+        .contains(position);
+  }
+
+  @Test
+  void commitsOnlyWhileReadSetIsUnchanged() throws Exception {
+    for (var reads : Map.of("keys", List.of(seat), "ranges", List.of(range)).entrySet()) {
+      var readSet = Map.of("position", putSeat("free"), reads.getKey(), reads.getValue());
+      var sale = Map.of("readSet", readSet, "puts", List.of(Map.of("key", seat, "value", "sold")));
+
+      postJson("commit", sale, 200);
+
+      JsonNode error =
+          gateway.postJson("/v1/commit", sale).assertError(409, "conflict", "not_applied");
+      assertThat(error.at("/key/table").asString()).isEqualTo(table);
+    }
+  }
+
+  @Test
+  void refusesPositionsOfAnotherLog() throws Exception {
+    long logId = Long.parseLong(postJson("position", Map.of(), 200).get("logId").asString());
+    for (long presentedId : new long[] {logId, logId ^ 2}) {
+      var options = Map.of("logId", Long.toString(presentedId));
+      int expectedStatus = presentedId == logId ? 200 : 400;
+
+      postJson("read", Map.of("keys", List.of(seat), "options", options), expectedStatus);
+      postJson("scan-table", Map.of("table", table, "options", options), expectedStatus);
+      postJson("commit", Map.of("deletes", List.of(seat), "options", options), expectedStatus);
+    }
+    gateway.getPath("/v1/changes?logId=" + (logId ^ 2)).parseJson(410);
+  }
+
+  private String putSeat(String value) throws Exception {
+    var body = Map.of("puts", List.of(Map.of("key", seat, "value", value)));
+    return postJson("commit", body, 200).get("position").asString();
+  }
+
+  private JsonNode postJson(String operation, Object body, int expectedStatus) throws Exception {
+    return gateway.postJson("/v1/" + operation, body).parseJson(expectedStatus);
+  }
+}
