@@ -11,15 +11,19 @@ class NotAppliedError(SealstoreError):
     """The call has had no effect and never will.
 
     The reason is an error code of the HTTP API, or "timeout". The key, if there is one, is that of
-    the conflicting record or of the counter that is out of bounds. retry is internal.
+    the conflicting record or of the counter that is out of bounds. With "already_refused",
+    stored_result is that of the call that was refused. retry is internal.
     """
 
-    def __init__(self, reason: str, message: str, key: Key | None = None, retry: Json | None = None) -> None:
+    def __init__(
+        self, reason: str, message: str, key: Key | None = None, retry: Json | None = None, stored_result: bytes | None = None
+    ) -> None:
         super().__init__(reason, message, key)
         self.reason = reason
         self.message = message
         self.key = key
         self.retry = retry
+        self.stored_result = stored_result
 
     def __str__(self) -> str:
         return f"reason={self.reason}: {self.message}"

@@ -15,7 +15,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
-from ._values import Json, decode_key
+from ._values import Json, decode_key, decode_stored_result
 
 # The time after which a silent gateway is left. Within a call, it doubles whenever it passes at that gateway.
 REQUEST_TIMEOUT_SECONDS = 3.0
@@ -137,7 +137,7 @@ class Gateway:
             return reply
         if isinstance(reply, dict) and reply.get("outcome") == "not_applied":
             key = decode_key(reply["key"]) if "key" in reply else None
-            raise NotAppliedError(reply["error"], reply["message"], key, reply.get("retry"))
+            raise NotAppliedError(reply["error"], reply["message"], key, reply.get("retry"), decode_stored_result(reply))
         is_forgotten = isinstance(reply, dict) and reply.get("forgotten") is True
         raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}", None, is_forgotten)
 

@@ -104,6 +104,7 @@ class Transaction:
             else:
                 put = {"key": encode_key(key), "value": encode_bytes(value)}
                 writes["puts"].append(put | self._expiry_fields[key])
-        if self._stored_result is not None:
-            writes["storedResult"] = encode_bytes(self._stored_result)
         return writes
+
+    def _encode_stored_result(self) -> Json:
+        return {} if self._stored_result is None else {"storedResult": encode_bytes(self._stored_result)}

@@ -38,7 +38,10 @@ class Record:
 
 @dataclass(frozen=True)
 class IdempotencyKey:
-    """Of all transactions with this name, at most one commits writes within the lifetime.
+    """Of all transactions with this name, at most one commits writes.
+
+    With a deadline, a time with a time zone that every repeat must have too, the first outcome is final, even
+    a refusal, and nothing commits later. Otherwise the key is remembered for the lifetime after its commit.
 
     A repeat fails with the reason idempotency_key_reused if both calls have a fingerprint and they differ.
     """
@@ -46,6 +49,11 @@ class IdempotencyKey:
     name: str
     fingerprint: str | bytes | None = None
     lifetime: timedelta = timedelta(hours=24)
+    deadline: datetime | None = None
+
+    def __post_init__(self) -> None:
+        if self.deadline is not None and (not isinstance(self.deadline, datetime) or self.deadline.utcoffset() is None):
+            raise ValueError(f"deadline={self.deadline!r} is not a datetime with a time zone")
 
 
 @dataclass(frozen=True)
@@ -92,6 +100,29 @@ def encode_key(key: Key) -> Json:
 
 def decode_key(key: Json) -> Key:
     return Key(key["table"], decode_bytes(key["partitionKey"]), decode_bytes(key.get("sortKey", "")))
+
+
+def encode_idempotency_key(key: IdempotencyKey | None) -> Json:
+    if key is None:
+        return {}
+    fields: Json = {"idempotencyKey": key.name}
+    if key.deadline is None:
+        fields["idempotencyLifetimeMillis"] = str(convert_to_millis(key.lifetime))
+    else:
+        # Rounds down, as the Java client does.
+        fields["idempotencyDeadlineMillis"] = str((key.deadline - EPOCH) // timedelta(milliseconds=1))
+    if key.fingerprint is None:
+        # The default fingerprint is the writes, which can differ between the runs of a function.
+        return fields | {"omitFingerprint": True}
+    return fields | {"idempotencyFingerprint": encode_bytes(key.fingerprint)}
+
+
+def decode_stored_result(reply: Json) -> bytes | None:
+    return decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
+
+
+def decode_result(reply: Json, value: T) -> Result[T]:
+    return Result(int(reply["position"]), reply["duplicate"], decode_stored_result(reply), value)
 
 
 def decode_time(time_millis: int) -> datetime:

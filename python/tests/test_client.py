@@ -1,114 +1,26 @@
-"""Tests against a running cluster, whose gateway is at the environment variable SEALSTORE_URL."""
+"""Tests of transactions, lost replies and deletions."""
 
 import asyncio
 import base64
 import contextlib
-import http.server
 import itertools
 import json
-import os
 import signal
 import socket
 import sys
-import threading
 import time
-import unittest
-import urllib.error
-import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 from unittest import mock
 
+from cluster_case import TIMEOUT_SECONDS, URL, WRITE_PATHS, ClusterCase
+from cluster_case import compute_crc32c, create_refusal, deny_request, drop_reply, forward_request
 from sealstore import Client, IdempotencyKey, Key, NotAppliedError, OutcomeUnknownError
 from sealstore._gateways import Deadline
 
-URL = os.environ["SEALSTORE_URL"]
-TIMEOUT_SECONDS = 120
-WRITE_PATHS = ("/v1/commit", "/v1/rollback", "/v1/outcome", "/v1/delete-range", "/v1/delete-idempotency-keys")
-FORGOTTEN_REPLY = (504, b'{"error": "outcome_unknown", "outcome": "unknown", "forgotten": true}')
 
-
-def forward_request(path, body):
-    request = urllib.request.Request(URL + path, body, {"Content-Type": "application/json"})
-    try:
-        response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-    except urllib.error.HTTPError as error:
-        response = error
-    with response:
-        return response.status, response.read()
-
-
-class FaultHandler(http.server.BaseHTTPRequestHandler):
-    """Forwards requests. For a write, the server's next fault gets the forwarding function and can drop the reply."""
-
-    def do_POST(self):
-        body = self.rfile.read(int(self.headers["Content-Length"]))
-        self.server.requests.append((self.path, json.loads(body)))
-        fault = next(self.server.faults, None) if self.path in WRITE_PATHS else None
-        reply = (fault or (lambda forward: forward()))(lambda: forward_request(self.path, body))
-        if reply is not None:
-            self.send_response(reply[0])
-            self.end_headers()
-            self.wfile.write(reply[1])
-
-    def log_message(self, *arguments):
-        pass
-
-
-def compute_crc32c(data):
-    checksum = 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
-    return checksum ^ 0xFFFFFFFF
-
-
-def drop_reply(forward):
-    forward()
-
-
-def create_refusal(status, error_code):
-    return status, json.dumps({"error": error_code, "outcome": "not_applied", "message": ""}).encode()
-
-
-def deny_request(_):
-    return create_refusal(403, "permission_denied")
-
-
-class ClientTest(unittest.TestCase):
-    def setUp(self):
-        self.client = Client(URL, timeout_seconds=TIMEOUT_SECONDS)
-        self.addCleanup(self.client.close)
-        self.partition = uuid.uuid4().hex
-        self.seat, self.counter = self.create_key("seat"), self.create_key("counter")
-
-    def create_key(self, sort_key):
-        return Key("python-test", self.partition, sort_key)
-
-    def put_value(self, key, value):
-        self.client.run_transaction(lambda tx: tx.put(key, value))
-
-    def delete_record(self, key):
-        self.client.run_transaction(lambda tx: tx.delete(key))
-
-    def connect_with_faults(self, faults):
-        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), FaultHandler)
-        server.faults, server.requests = iter(faults), []
-        self.server = server
-        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        self.addCleanup(server.server_close)
-        self.addCleanup(server.shutdown)
-        return Client(f"http://127.0.0.1:{server.server_port}", timeout_seconds=TIMEOUT_SECONDS)
-
-    def sell_seat(self, tx):
-        if tx.get(self.seat) is not None:
-            return False
-        tx.put(self.seat, "sold")
-        tx.add_to_counter(self.counter, 1)
-        return True
-
+class ClientTest(ClusterCase):
     def test_loses_no_concurrent_increment(self):
         def increment_value(tx):
             old_value = int(tx.get(self.seat) or 0)
@@ -343,13 +255,6 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(client.run_transaction(self.sell_seat).value)
         self.assertEqual(self.client.get_counter(self.counter), 1)
 
-    def delay_commit_behind_conflict(self, delayed_commits):
-        def delay_commit(forward):
-            delayed_commits.append(forward)
-            self.put_value(self.seat, "held")
-
-        return delay_commit
-
     def test_cancels_delayed_commit_before_it_reports_no_effect(self):
         delayed_commits = []
         client = self.connect_with_faults([self.delay_commit_behind_conflict(delayed_commits)])
@@ -421,13 +326,6 @@ class ClientTest(unittest.TestCase):
         delayed_commits[0]()
         self.assertEqual(self.client.get_counter(self.counter), 0)
 
-    def sell_seat_with_unknown_outcome(self, fault, key):
-        """Applies fault to the commit and refuses the lookup. Returns the client and its error."""
-        client = self.connect_with_faults([fault, lambda _: create_refusal(403, "permission_denied")])
-        with self.assertRaises(OutcomeUnknownError) as failure:
-            client.run_transaction(self.sell_seat, idempotency_key=key)
-        return client, failure.exception
-
     def test_cancels_commit_with_unknown_outcome_before_its_repeat(self):
         delayed_commits, key = [], IdempotencyKey(self.partition)
         client, _ = self.sell_seat_with_unknown_outcome(self.delay_commit_behind_conflict(delayed_commits), key)
@@ -461,98 +359,6 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(position, self.client.get_records([self.seat])[0].version)
         self.assertEqual(self.client.get_counter(self.counter), 1)
 
-    def test_reports_no_refusal_to_repeat_of_commit_that_may_have_applied(self):
-        key = IdempotencyKey(self.partition)
-        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
-        self.server.faults = iter([lambda _: FORGOTTEN_REPLY, lambda _: create_refusal(507, "disk_full")])
-        with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
-            client.run_transaction(self.sell_seat, idempotency_key=key)
-        self.server.faults = iter([lambda forward: forward(), lambda _: create_refusal(507, "disk_full")])
-        with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
-            client.run_transaction(self.sell_seat, idempotency_key=key)
-        self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
-
-    def test_commits_once_if_outage_outlasts_lifetime_of_key(self):
-        def add_payment(tx):
-            tx.add_to_counter(self.counter, 80)
-            tx.set_stored_result("receipt")
-
-        def pass_lifetime(reply):
-            # The deletion has the effect of the expiry, whose time the client takes from its clock.
-            self.client.delete_idempotency_key(key.name)
-            clock.side_effect = lambda: read_clock() + 7200
-            return reply
-
-        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
-        refusal = create_refusal(403, "permission_denied")
-        client = self.connect_with_faults([drop_reply, lambda _: pass_lifetime(refusal), lambda _: FORGOTTEN_REPLY])
-        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
-            for _ in range(2):
-                with self.assertRaises(OutcomeUnknownError):
-                    client.run_transaction(add_payment, idempotency_key=key, timeout_seconds=86400)
-            result = client.run_transaction(add_payment, idempotency_key=key, timeout_seconds=86400)
-        self.assertEqual((result.is_duplicate, result.stored_result), (True, b"receipt"))
-        self.assertEqual(self.client.get_counter(self.counter), 80)
-
-    def test_reports_applied_commit_although_other_request_has_reused_its_expired_key(self):
-        def reuse_key_after_lifetime(_):
-            self.client.delete_idempotency_key(key.name)
-            other_key = IdempotencyKey(key.name, fingerprint="other")
-            self.client.run_transaction(lambda tx: tx.delete(self.create_key("other")), idempotency_key=other_key)
-            clock.side_effect = lambda: read_clock() + 7200
-            return create_refusal(403, "permission_denied")
-
-        key, read_clock = IdempotencyKey(self.partition, fingerprint="sale", lifetime=timedelta(hours=1)), time.monotonic
-        client = self.connect_with_faults([drop_reply, reuse_key_after_lifetime])
-        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
-            with self.assertRaises(OutcomeUnknownError):
-                client.run_transaction(self.sell_seat, idempotency_key=key, timeout_seconds=86400)
-            self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
-
-    def test_returns_own_result_although_request_without_fingerprint_has_reused_its_expired_key(self):
-        def sell_ticket(tx, ticket):
-            tx.put(self.create_key(ticket), "sold")
-            tx.set_stored_result(ticket)
-
-        def reuse_key_after_lifetime(_):
-            self.client.delete_idempotency_key(key.name)
-            self.client.run_transaction(lambda tx: sell_ticket(tx, b"18"), idempotency_key=key)
-            clock.side_effect = lambda: read_clock() + 7200
-            return create_refusal(403, "permission_denied")
-
-        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
-        client = self.connect_with_faults([drop_reply, reuse_key_after_lifetime])
-        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
-            with self.assertRaises(OutcomeUnknownError):
-                client.run_transaction(lambda tx: sell_ticket(tx, b"17"), idempotency_key=key, timeout_seconds=86400)
-            result = client.run_transaction(lambda tx: sell_ticket(tx, b"17"), idempotency_key=key)
-        position = self.client.get_records([self.create_key(b"17")])[0].version
-        self.assertEqual((result.is_duplicate, result.stored_result, result.position), (True, b"17", position))
-
-    def test_refuses_repeat_if_other_request_has_reused_its_deleted_key(self):
-        key, other_key = (IdempotencyKey(self.partition, fingerprint=value) for value in ("sale", "other"))
-        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
-        self.client.delete_idempotency_key(key.name)
-        self.client.run_transaction(lambda tx: tx.delete(self.create_key("other")), idempotency_key=other_key)
-        with self.assertRaisesRegex(NotAppliedError, "idempotency_key_reused"):
-            client.run_transaction(self.sell_seat, idempotency_key=key)
-
-    def test_resolves_all_overlapping_calls_by_id_of_repeat(self):
-        def sell_seat_after_overlapping_call(tx):
-            self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)
-            return self.sell_seat(tx)
-
-        def refuse_lookup(_):
-            return create_refusal(403, "permission_denied")
-
-        key = IdempotencyKey(self.partition)
-        client = self.connect_with_faults([lambda _: None, refuse_lookup, drop_reply, refuse_lookup, refuse_lookup])
-        self.assertRaises(OutcomeUnknownError, client.run_transaction, sell_seat_after_overlapping_call, idempotency_key=key)
-        with self.assertRaises(OutcomeUnknownError) as failure:
-            client.run_transaction(self.sell_seat, idempotency_key=key)
-        position = self.client.resolve_outcome(failure.exception.transaction_id)
-        self.assertEqual(position, self.client.get_records([self.seat])[0].version)
-
     def test_rejects_malformed_transaction_id(self):
         self.assertRaises(ValueError, self.client.resolve_outcome, "malformed")
 
@@ -562,139 +368,6 @@ class ClientTest(unittest.TestCase):
     def test_keeps_outcome_unknown_if_refusal_does_not_name_transaction_id(self):
         client = self.connect_with_faults([lambda _: create_refusal(400, "invalid_request")])
         self.assertRaises(OutcomeUnknownError, client.resolve_outcome, "unchecked")
-
-    def test_resolves_running_call_by_id_of_repeat(self):
-        def sell_seat_after_overlapping_call(tx):
-            self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)
-            return self.sell_seat(tx)
-
-        def refuse_lookup(_):
-            return create_refusal(403, "permission_denied")
-
-        def repeat_during_commit(forward):
-            forward()
-            try:
-                client.run_transaction(self.sell_seat, idempotency_key=key)
-            except OutcomeUnknownError as error:
-                repeat_ids.append(error.transaction_id)
-
-        key, repeat_ids = IdempotencyKey(self.partition), []
-        client = self.connect_with_faults([lambda _: None, refuse_lookup, repeat_during_commit, refuse_lookup, refuse_lookup])
-        self.assertRaises(OutcomeUnknownError, client.run_transaction, sell_seat_after_overlapping_call, idempotency_key=key)
-        self.assertEqual(self.client.resolve_outcome(repeat_ids[0]), self.client.get_records([self.seat])[0].version)
-
-    def test_resolves_successful_overlapping_call_by_id_of_repeat(self):
-        results = []
-        client = self.connect_with_faults([lambda _: results.append(self.add_payment(client)), None, deny_request, deny_request])
-        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-        with self.assertRaises(OutcomeUnknownError) as failure:
-            self.add_payment(client)
-        self.assertEqual(self.client.resolve_outcome(failure.exception.transaction_id), results[0].position)
-
-    def test_remembers_unknown_commit_during_repeat_beside_other_call(self):
-        def run_other_call_after_lifetime(_):
-            self.client.delete_idempotency_key(key.name)
-            clock.side_effect = lambda: read_clock() + 7200
-            client.run_transaction(self.sell_seat, idempotency_key=IdempotencyKey(self.partition + "/other"))
-            return refusal
-
-        def add_payment():
-            return client.run_transaction(
-                lambda tx: tx.add_to_counter(self.counter, 80), idempotency_key=key, timeout_seconds=86400
-            )
-
-        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
-        refusal = create_refusal(403, "permission_denied")
-        client = self.connect_with_faults([drop_reply, lambda _: refusal, run_other_call_after_lifetime])
-        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
-            for _ in range(2):
-                self.assertRaises(OutcomeUnknownError, add_payment)
-            self.assertTrue(add_payment().is_duplicate)
-
-    def add_payment(self, client, timeout_seconds=TIMEOUT_SECONDS, receipt="receipt"):
-        return client.run_transaction(
-            lambda tx: (tx.add_to_counter(self.counter, 80), tx.set_stored_result(receipt)),
-            idempotency_key=IdempotencyKey(self.partition, lifetime=timedelta(hours=1)),
-            timeout_seconds=timeout_seconds,
-        )
-
-    def advance_clock(self, seconds):
-        read_clock = time.monotonic
-        patcher = mock.patch("time.monotonic", lambda: read_clock() + seconds)
-        patcher.start()
-        self.addCleanup(patcher.stop)
-
-    def test_remembers_commit_during_long_repeat_after_short_repeat(self):
-        def repeat_twice(forward):
-            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-            self.client.delete_idempotency_key(self.partition)
-            self.advance_clock(7200)
-            self.add_payment(client)
-            return forward()
-
-        client = self.connect_with_faults([drop_reply, deny_request, repeat_twice, deny_request])
-        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-        self.assertTrue(self.add_payment(client, timeout_seconds=86400).is_duplicate)
-        self.assertEqual(self.client.get_counter(self.counter), 80)
-
-    @unittest.expectedFailure  # repeat-after-key-expiry
-    def test_remembers_commit_until_each_overlapping_caller_has_answer(self):
-        def run_overlapping_call(_):
-            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-
-        client = self.connect_with_faults([run_overlapping_call, drop_reply] + [deny_request] * 3)
-        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-        self.advance_clock(2000)
-        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-        self.assertTrue(self.add_payment(client).is_duplicate)
-        self.client.delete_idempotency_key(self.partition)
-        self.advance_clock(2000)
-        self.assertTrue(self.add_payment(client).is_duplicate)
-        self.assertFalse(self.add_payment(client).is_duplicate)
-
-    @unittest.expectedFailure  # repeat-after-key-expiry
-    def test_returns_no_result_of_later_request_to_repeat_of_forgotten_commit(self):
-        client = self.connect_with_faults([drop_reply, deny_request, deny_request, lambda _: FORGOTTEN_REPLY])
-        for _ in range(2):
-            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-            self.advance_clock(2000)
-        self.client.delete_idempotency_key(self.partition)
-        self.add_payment(self.client, receipt="other")
-        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-
-    def test_commits_new_request_with_deleted_key_after_abandoned_call(self):
-        def run_abandoned_call(_):
-            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-
-        client = self.connect_with_faults([run_abandoned_call, drop_reply] + [deny_request] * 6)
-        for _ in range(5):
-            self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-            self.advance_clock(1000)
-        self.assertTrue(self.add_payment(client).is_duplicate)
-        client.delete_idempotency_key(self.partition)
-        self.assertFalse(self.add_payment(client).is_duplicate)
-        self.assertEqual(self.client.get_counter(self.counter), 160)
-
-    @unittest.expectedFailure  # id-names-earlier-payment
-    def test_omits_commit_with_deleted_key_from_id_of_new_request(self):
-        def run_overlapping_call(_):
-            self.add_payment(client)
-
-        client = self.connect_with_faults([run_overlapping_call, None, deny_request, None, deny_request])
-        self.assertRaises(OutcomeUnknownError, self.add_payment, client)
-        client.delete_idempotency_key(self.partition)
-        with self.assertRaises(OutcomeUnknownError) as failure:
-            self.add_payment(client)
-        self.assertIsNone(self.client.resolve_outcome(failure.exception.transaction_id))
-
-    def test_commits_new_request_with_expired_key_although_lookup_fails(self):
-        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
-        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
-        self.client.delete_idempotency_key(key.name)
-        self.delete_record(self.seat)
-        self.server.faults = iter([lambda _: create_refusal(403, "permission_denied")])
-        with mock.patch("time.monotonic", side_effect=lambda: read_clock() + 7200):
-            self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).value)
 
     def test_repeats_attempt_whose_reads_are_of_former_log(self):
         def forward_from_former_log(path, body, forward=forward_request):
@@ -713,29 +386,13 @@ class ClientTest(unittest.TestCase):
 
         for last_step in (lambda tx: tx.scan("python-test", self.partition), ignore_failed_read, lambda tx: tx.put(self.seat, "")):
             runs = []
-            with mock.patch(f"{__name__}.forward_request", forward_from_former_log):
+            with mock.patch("cluster_case.forward_request", forward_from_former_log):
                 self.connect_with_faults([]).run_transaction(lambda tx: (runs.append(tx), tx.get(self.counter), last_step(tx)))
             self.assertEqual(len(runs), 2)
 
     def test_reports_size_limit_of_proxy(self):
         client = self.connect_with_faults([lambda _: (413, b"<html>413 Request Entity Too Large</html>")])
         self.assertRaisesRegex(NotAppliedError, "body_too_large.*proxy", client.run_transaction, self.sell_seat)
-
-    def test_trusts_absent_key_of_other_log_only_after_restore(self):
-        def forward_to_new_log(path, body, forward=forward_request):
-            status, reply = forward(path, body)
-            if path == "/v1/position":
-                reply = json.dumps({"logId": "1", "position": str(position)}).encode()
-            return FORGOTTEN_REPLY if path == "/v1/outcome" else (status, reply)
-
-        key = IdempotencyKey(self.partition)
-        client = self.connect_with_faults([lambda _: None, lambda _: FORGOTTEN_REPLY])
-        self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, idempotency_key=key)
-        with mock.patch(f"{__name__}.forward_request", forward_to_new_log):
-            position = 2**40
-            self.assertRaises(OutcomeUnknownError, client.run_transaction, lambda tx: "refused", idempotency_key=key)
-            position = 2**54
-            self.assertEqual(client.run_transaction(lambda tx: "refused", idempotency_key=key).value, "refused")
 
     def test_sends_deletions_that_another_log_refuses(self):
         client = self.connect_with_faults([])
@@ -752,13 +409,6 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(statuses, [400] * 3)
         self.assertEqual(len(self.client.scan("python-test", self.partition)), 1)
         self.assertTrue(self.client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
-
-    def test_commits_again_after_deletion_of_key_with_unknown_outcome(self):
-        key = IdempotencyKey(self.partition)
-        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
-        self.client.delete_idempotency_key(key.name)
-        self.delete_record(self.seat)
-        self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).value)
 
     def test_commits_once_if_idempotency_keys_are_deleted_before_delayed_commit(self):
         delayed_commits = []

@@ -6,6 +6,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from unittest import mock
 
 from sealstore import Client, IdempotencyKey, Key, NotAppliedError
@@ -101,6 +102,19 @@ class ContentionTest(unittest.TestCase):
             runs = []
             result, _ = self.run_beside_writers(read_keys, key)
             self.assertEqual(runs, [result.value])
+
+    def test_commits_slow_scan_of_holds_that_keep_expiring(self):
+        def count_holds(tx):
+            hold_count = len(tx.scan("python-hold", self.partition))
+            time.sleep(1.4)
+            tx.put(self.hot_key, str(hold_count))
+            return hold_count
+
+        holds = {Key("python-hold", self.partition, str(index)): index * timedelta(milliseconds=200) for index in range(1, 151)}
+        self.client.run_transaction(lambda tx: [tx.put(key, "held", time_to_live) for key, time_to_live in holds.items()])
+        self.addCleanup(self.client.delete_range, "python-hold", self.partition)
+
+        self.assertGreater(self.client.run_transaction(count_holds).value, 0)
 
     def test_ends_turn_of_attempt_without_writes(self):
         def lose_until_turn(tx):

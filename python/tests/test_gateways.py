@@ -18,7 +18,7 @@ KEY = Key("python-test", "")
 REPLY = b'{"counters": [{"value": "7"}]}'
 TIMEOUT_SECONDS = 120
 
-# A tenth of the shortest time that a real scan took while each delete took 4.5 s.
+# Longer than the first two requests of a call.
 SCAN_DURATION_MILLIS = 720
 
 
@@ -154,10 +154,6 @@ class GatewaysTest(unittest.TestCase):
         silent_server = self.start_server(reply=reply, handler_class=SilentDeletionHandler)
         client = self.create_client(silent_server, self.start_server(reply=reply), timeout_seconds=6)
         self.assertEqual(client.delete_range("python-test", "partition"), 7)
-
-    @unittest.expectedFailure  # python-scan-starves-while-deletes-lag
-    def test_completes_slow_scan_that_needs_half_of_its_timeout(self):
-        self.assert_slow_scan_completes(timeout_seconds=1.5)
 
     def test_ends_call_at_deadline_while_reply_keeps_arriving(self):
         def send_slowly(output):

@@ -184,6 +184,9 @@ class HttpApiTest {
           commit  | {"deletes": [KEY], "readSet": {"position": 0}} | readSet.position=0
           commit  | {"deletes": [KEY], "readSet": {"position": 1}, "conditions": []} | cannot be combined
           commit  | {"deletes": [KEY], "readSet": {"position": 1}, "options": {"remainingMillis": 1}} | needs the retryToken
+          commit  | {"deletes": [KEY], "readSet": {"position": 1}, "idempotencyKey": "k"} | or a transactionId
+          commit  | {"deletes": [KEY], "idempotencyKey": "k", "idempotencyDeadlineMillis": 600000} | deadline=1970
+          rollback | {"idempotencyKey": "k", "idempotencyKeyId": "a"} | keyId="a"
           retry   | {"options": {"remainingMillis": 1}}         | queued=true
           scan-table | {"table": "t", "cursor": "a"}            | cursor has a wrong
           scan-table | {"table": "$idempotency"}                | reserved

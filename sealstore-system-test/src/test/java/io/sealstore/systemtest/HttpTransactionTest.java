@@ -3,6 +3,7 @@ package io.sealstore.systemtest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -87,6 +88,62 @@ class HttpTransactionTest {
       postJson("commit", Map.of("deletes", List.of(seat), "options", options), expectedStatus);
     }
     gateway.getPath("/v1/changes?logId=" + (logId ^ 2)).parseJson(410);
+  }
+
+  @Test
+  void refusesLateCopyOfRefusedCommitWithoutId() throws Exception {
+    long deadlineMillis = System.currentTimeMillis() + 3_600_000;
+    for (Map<String, ?> fields :
+        List.of(
+            Map.of("idempotencyKey", table),
+            Map.of(
+                "idempotencyKey",
+                table + "/deadline",
+                "idempotencyDeadlineMillis",
+                deadlineMillis))) {
+      Map<String, Object> sale = createSale(fields);
+      putSeat("held");
+      gateway.postJson("/v1/commit", sale).assertError(409, "condition_failed", "not_applied");
+      putSeat("free");
+
+      gateway.postJson("/v1/commit", sale).assertError(409, "already_refused", "not_applied");
+    }
+  }
+
+  @Test
+  void keepsKeyOfRefusedCommitWithId() throws Exception {
+    for (String value : List.of("held", "free")) {
+      putSeat(value);
+      JsonNode id = postJson("transaction-id", Map.of(), 200).get("transactionId");
+
+      postJson(
+          "commit",
+          createSale(Map.of("idempotencyKey", table, "transactionId", id)),
+          value.equals("free") ? 200 : 409);
+    }
+  }
+
+  @Test
+  void forgetsRequestAfterItsDeadline() throws Exception {
+    putSeat("free");
+    long deadlineMillis = System.currentTimeMillis() - 5000;
+
+    JsonNode error =
+        postJson(
+            "commit",
+            createSale(
+                Map.of("idempotencyKey", table, "idempotencyDeadlineMillis", deadlineMillis)),
+            504);
+
+    assertThat(error.get("forgotten").asBoolean()).isTrue();
+    assertThat(postJson("scan", range, 200).findValuesAsString("value")).containsExactly("free");
+  }
+
+  private Map<String, Object> createSale(Map<String, ?> fields) {
+    Map<String, Object> sale = new HashMap<>(fields);
+    sale.put("conditions", List.of(Map.of("key", seat, "value", "free")));
+    sale.put("puts", List.of(Map.of("key", seat, "value", "sold")));
+    return sale;
   }
 
   private String putSeat(String value) throws Exception {

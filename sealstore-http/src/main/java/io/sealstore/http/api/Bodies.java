@@ -101,21 +101,31 @@ interface Bodies {
       @Nullable List<Addition> additions,
       @Nullable String idempotencyKey,
       @Nullable Long idempotencyLifetimeMillis,
+      @Nullable Long idempotencyDeadlineMillis,
+      @Nullable String idempotencyKeyId,
       byte @Nullable [] idempotencyFingerprint,
       @Nullable Boolean omitFingerprint,
       byte @Nullable [] storedResult,
       @Nullable String transactionId,
       @Nullable Long reservationId,
       @Nullable Options options)
-      implements IdempotencyFields {}
+      implements IdempotencyFields {
+    @Override
+    public boolean needsStoredRefusal() {
+      return transactionId == null;
+    }
+  }
 
   record CommitResponse(long position, boolean duplicate, byte @Nullable [] storedResult) {}
 
   record RollbackRequest(
       @Nullable String idempotencyKey,
       @Nullable Long idempotencyLifetimeMillis,
+      @Nullable Long idempotencyDeadlineMillis,
+      @Nullable String idempotencyKeyId,
       byte @Nullable [] idempotencyFingerprint,
       @Nullable Boolean omitFingerprint,
+      byte @Nullable [] storedResult,
       @Nullable Options options)
       implements IdempotencyFields {}
 
@@ -160,9 +170,17 @@ interface Bodies {
 
   record PositionResponse(long position, long logId) {}
 
-  record TransactionIdRequest(@Nullable Options options) {}
+  record TransactionIdRequest(
+      @Nullable String idempotencyKey,
+      @Nullable Long idempotencyLifetimeMillis,
+      @Nullable Long idempotencyDeadlineMillis,
+      byte @Nullable [] idempotencyFingerprint,
+      @Nullable Boolean omitFingerprint,
+      @Nullable Options options)
+      implements IdempotencyFields {}
 
-  record TransactionIdResponse(String transactionId, long logId) {}
+  record TransactionIdResponse(
+      String transactionId, long logId, @Nullable String idempotencyKeyId) {}
 
   record OutcomeRequest(@Required String transactionId, @Nullable Options options) {}
 

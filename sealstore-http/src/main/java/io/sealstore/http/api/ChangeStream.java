@@ -81,7 +81,8 @@ final class ChangeStream {
   /** Encodes in a later task, so that the request for the next page leaves the thread first. */
   private CompletionStage<Response> createPart(SharedPage sharedPage) {
     ChangePage page = sharedPage.page;
-    if (LogIds.areConflicting(logId, page.logId())) {
+    if (LogIds.areConflicting(logId, page.logId())
+        && !LogIds.matchesStoredId(logId, page.logId())) {
       throw new HttpFailure(
           ErrorCode.POSITION_TRIMMED,
           "the last position belongs to a former log: the cluster was created anew");

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
@@ -54,7 +55,8 @@ final class CommitHandler {
             ? commitConditionally(request, options)
             : commitAttempt(request, options, state);
     return createResponse(
-        commit,
+        commit.exceptionallyCompose(
+            failure -> CompletableFuture.failedStage(convertFailure(request, failure))),
         result ->
             new CommitResponse(
                 result.position().value(),
@@ -66,6 +68,18 @@ final class CommitHandler {
   CompletionStage<RollbackResponse> rollBackTransaction(RollbackRequest request) {
     TransactionOptions options = request.addKeyTo(Options.toWriteOptions(request.options()));
     RetryState state = RetryState.parseOptions(request.options());
+    byte[] storedResult = request.storedResult();
+    if (storedResult != null && request.idempotencyDeadlineMillis() == null) {
+      throw new IllegalArgumentException(
+          "storedResult of a rollback needs idempotencyDeadlineMillis");
+    }
+    Function<AsyncTransaction, CompletionStage<Boolean>> function =
+        tx -> {
+          if (storedResult != null) {
+            tx.setStoredResult(storedResult);
+          }
+          return CompletableFuture.completedStage(true);
+        };
     // The turn has reserved the idempotency key too, so it ends first.
     CompletionStage<?> release =
         state != null && state.hasReservation()
@@ -76,8 +90,7 @@ final class CommitHandler {
       return release.thenApply(_ -> withoutDuplicate);
     }
     return release
-        .thenCompose(
-            _ -> client.get().runTransaction(options, _ -> CompletableFuture.completedStage(true)))
+        .thenCompose(_ -> client.get().runTransaction(options, function))
         .thenApply(result ->
             result.isDuplicate()
                 ? new RollbackResponse(
@@ -92,6 +105,13 @@ final class CommitHandler {
     if (request.conditions() != null || request.reservationId() != null) {
       throw new IllegalArgumentException(
           "conditions and reservationId cannot be combined with readSet or remainingMillis");
+    }
+    if (request.idempotencyKey() != null
+        && request.idempotencyDeadlineMillis() == null
+        && request.transactionId() == null) {
+      throw new IllegalArgumentException(
+          "with readSet or remainingMillis, an idempotencyKey needs idempotencyDeadlineMillis"
+              + " or a transactionId");
     }
     if (state != null && state.hasSnapshot() != (request.readSet() != null)) {
       throw new IllegalArgumentException(
@@ -130,9 +150,31 @@ final class CommitHandler {
 
   CompletionStage<TransactionIdResponse> createTransactionId(TransactionIdRequest request) {
     AsyncSealstoreClient current = client.get();
+    TransactionOptions options = request.addKeyTo(Options.toWriteOptions(request.options()));
+    if (request.idempotencyKey() == null) {
+      return current
+          .createTransactionId(options)
+          .thenApply(id -> new TransactionIdResponse(id, current.getLogId(), null));
+    }
     return current
-        .createTransactionId(Options.toWriteOptions(request.options()))
-        .thenApply(transactionId -> new TransactionIdResponse(transactionId, current.getLogId()));
+        .createTransactionId(options)
+        .thenCombine(
+            current.createKeyId(options),
+            (id, keyId) -> new TransactionIdResponse(id, current.getLogId(), keyId));
+  }
+
+  /** An earlier copy may have committed in the former log, and a restore may still bring it. */
+  private Throwable convertFailure(CommitRequest request, Throwable failure) {
+    Long logId = request.options() == null ? null : request.options().logId();
+    return request.idempotencyKey() != null && isOtherLog(logId, client.get())
+        ? HttpFailure.ofForgottenOutcome("logId=" + logId + " is not that of the cluster")
+        : failure;
+  }
+
+  static boolean isOtherLog(@Nullable Long logId, AsyncSealstoreClient client) {
+    return logId != null
+        && LogIds.areConflicting(logId, client.getLogId())
+        && !LogIds.matchesStoredId(logId, client.getLogId());
   }
 
   CompletionStage<OutcomeResponse> resolveOutcome(OutcomeRequest request) {

@@ -7,18 +7,18 @@ import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
-import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
 import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
 import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysResponse;
 import io.sealstore.http.api.Bodies.DeleteRangeResponse;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.server.HttpFailure;
-import io.sealstore.protocol.log.LogIds;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -89,8 +89,7 @@ final class DeletionHandler {
                 query.getLimit(),
                 request.partitionKey().length,
                 () -> current.runTransaction(options, function))
-            .exceptionallyCompose(
-                failure -> CompletableFuture.failedStage(convertFailure(request, failure)))
+            .exceptionallyCompose(failure -> recoverFromOtherLog(request, options, failure))
             .thenApply(result -> {
               RangeDeletion deletion =
                   result.isDuplicate()
@@ -159,16 +158,25 @@ final class DeletionHandler {
   }
 
   /** The first copy may have committed in the former log, and a restore may still bring it. */
-  private Throwable convertFailure(ScanRequest request, Throwable failure) {
-    Long logId = request.logId();
-    return request.idempotencyKey() != null
-            && logId != null
-            && LogIds.areConflicting(logId, client.get().getLogId())
-            && failure.getCause() instanceof NotAppliedException refusal
-            && refusal.getReason() == NotAppliedException.Reason.INVALID_REQUEST
-        ? HttpFailure.ofForgottenOutcome(
-            "logId=" + logId + " is not that of the cluster, which lacks this idempotencyKey")
-        : failure;
+  private CompletionStage<TransactionResult<RangeDeletion>> recoverFromOtherLog(
+      ScanRequest request, TransactionOptions options, Throwable failure) {
+    if (request.idempotencyKey() == null
+        || !CommitHandler.isOtherLog(request.logId(), client.get())) {
+      return CompletableFuture.failedStage(failure);
+    }
+    var emptyDeletion = CompletableFuture.completedStage(new RangeDeletion(0, Optional.empty()));
+    return client
+        .get()
+        .runTransaction(options, _ -> emptyDeletion)
+        .thenApply(result -> {
+          if (!result.isDuplicate()) {
+            throw HttpFailure.ofForgottenOutcome(
+                "logId="
+                    + request.logId()
+                    + " is not that of the cluster, which lacks this idempotencyKey");
+          }
+          return result;
+        });
   }
 
   private static Position createBound(@Nullable Long throughPosition) {

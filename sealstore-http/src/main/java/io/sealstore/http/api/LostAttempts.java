@@ -3,6 +3,7 @@ package io.sealstore.http.api;
 import static java.util.concurrent.CompletableFuture.failedStage;
 
 import io.sealstore.Key;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.http.server.ErrorCode;
 import io.sealstore.http.server.HttpFailure;
 import java.util.concurrent.CompletionStage;
@@ -31,8 +32,19 @@ final class LostAttempts {
     return commit.exceptionallyCompose(error -> failedStage(convertCommitFailure(error, state)));
   }
 
+  /** With a deadline, the refusal of one copy is the cause of the request's unknown outcome. */
+  private static Throwable findAttemptFailure(Throwable error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof NotAppliedException) {
+        return cause;
+      }
+    }
+    return error;
+  }
+
   private static Throwable convertCommitFailure(Throwable error, @Nullable RetryState state) {
-    HttpFailure failure = HttpFailure.fromThrowable(error, /* canWrite= */ true);
+    HttpFailure failure =
+        HttpFailure.fromThrowable(findAttemptFailure(error), /* canWrite= */ true);
     Key key = failure.toBody().key();
     if (failure.getCode() == ErrorCode.CONDITION_FAILED) {
       failure =

@@ -25,6 +25,7 @@ final class StoredDeletions {
 
   static IdempotencyKey createKey(String name, ScanQuery query) {
     return IdempotencyKey.of(name)
+        .withoutRepeatTracking()
         .withFingerprint(
             Json.encodeValue(
                 List.of(

@@ -14,6 +14,7 @@ public enum ErrorCode {
   CONDITION_FAILED(409),
   OUT_OF_BOUNDS(409),
   CONFLICT(409),
+  ALREADY_REFUSED(409),
   POSITION_TRIMMED(410),
   BODY_TOO_LARGE(413),
   UNSUPPORTED_MEDIA_TYPE(415),
@@ -34,7 +35,8 @@ public enum ErrorCode {
   static ErrorCode fromReason(NotAppliedException.Reason reason) {
     return switch (reason) {
       case CONFLICT, SNAPSHOT_TOO_OLD, CANCELLED -> CONFLICT;
-      case CONDITION_FAILED, ALREADY_REFUSED -> CONDITION_FAILED;
+      case CONDITION_FAILED -> CONDITION_FAILED;
+      case ALREADY_REFUSED -> ALREADY_REFUSED;
       case OUT_OF_BOUNDS -> OUT_OF_BOUNDS;
       case IDEMPOTENCY_KEY_REUSED -> IDEMPOTENCY_KEY_REUSED;
       case OVERLOADED -> OVERLOADED;

@@ -33,6 +33,7 @@ public final class HttpFailure extends RuntimeException {
       @Nullable List<FailedCondition> failedConditions,
       @Nullable String transactionId,
       @Nullable Boolean forgotten,
+      byte @Nullable [] storedResult,
       @Nullable Retry retry) {}
 
   /**
@@ -61,7 +62,7 @@ public final class HttpFailure extends RuntimeException {
   private final transient ErrorBody body;
 
   public HttpFailure(ErrorCode code, String message) {
-    this(code, message, null, List.of(), null, /* isForgotten= */ false);
+    this(code, message, null, List.of(), null, /* isForgotten= */ false, null);
   }
 
   private HttpFailure(
@@ -70,7 +71,8 @@ public final class HttpFailure extends RuntimeException {
       @Nullable Key key,
       List<FailedPrecondition> failures,
       @Nullable String transactionId,
-      boolean isForgotten) {
+      boolean isForgotten,
+      byte @Nullable [] storedResult) {
     this(
         new ErrorBody(
             code,
@@ -80,6 +82,7 @@ public final class HttpFailure extends RuntimeException {
             failures.isEmpty() ? null : failures.stream().map(FailedCondition::of).toList(),
             transactionId,
             isForgotten ? true : null,
+            storedResult,
             /* retry= */ null));
   }
 
@@ -90,13 +93,13 @@ public final class HttpFailure extends RuntimeException {
 
   public static HttpFailure ofConflict(@Nullable Key key, String message) {
     return new HttpFailure(
-        ErrorCode.CONFLICT, message, key, List.of(), null, /* isForgotten= */ false);
+        ErrorCode.CONFLICT, message, key, List.of(), null, /* isForgotten= */ false, null);
   }
 
   /** Returns the failure of a request of which a copy may have taken effect, and none still can. */
   public static HttpFailure ofForgottenOutcome(String message) {
     return new HttpFailure(
-        ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), null, /* isForgotten= */ true);
+        ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), null, /* isForgotten= */ true, null);
   }
 
   /**
@@ -116,7 +119,8 @@ public final class HttpFailure extends RuntimeException {
               failure.getKey().orElse(null),
               failure.getFailedPreconditions(),
               null,
-              /* isForgotten= */ false);
+              /* isForgotten= */ false,
+              failure.getStoredResult().orElse(null));
       case OutcomeUnknownException failure ->
           new HttpFailure(
               ErrorCode.OUTCOME_UNKNOWN,
@@ -124,7 +128,8 @@ public final class HttpFailure extends RuntimeException {
               null,
               List.of(),
               failure.getTransactionId(),
-              failure.isForgotten());
+              failure.isForgotten(),
+              null);
       case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
       case IOException _ when !canWrite -> new HttpFailure(ErrorCode.UNAVAILABLE, message);
@@ -142,6 +147,7 @@ public final class HttpFailure extends RuntimeException {
             body.failedConditions(),
             body.transactionId(),
             body.forgotten(),
+            body.storedResult(),
             retry));
   }
 

@@ -64,17 +64,9 @@ public final class SessionSnapshotClient implements SnapshotClient {
       long reservationId,
       List<Precondition> reads,
       Consumer<WriteOperations> writer) {
-    var commit = new ConditionalCommit(session, options, transactionId, reads, writer);
-    var snapshot = Snapshot.ofHistory(readLogId, new Position(0));
-    // An id commits only in its own log.
-    if (transactionId != null && PrintableIds.parseId(transactionId).logId() == readLogId) {
-      return commit.startCommitInTurn(reservationId);
-    }
-    return fetchReleasedPosition(options, snapshot)
-        .thenCompose(released -> {
-          checkLog(snapshot);
-          return commit.startCommitInTurn(reservationId);
-        });
+    return new ConditionalCommit(session, options, transactionId, reads, writer)
+        .asAttempt(readLogId)
+        .startCommitInTurn(reservationId);
   }
 
   /** Another attempt would fail again. A reader refuses a minimum position that a restore omits. */
