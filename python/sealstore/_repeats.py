@@ -161,6 +161,7 @@ class LifetimeCall(Call):
     def _resolve_earlier_calls(self) -> Result[None] | None:
         """Returns the duplicate, or None if this call may run."""
         history = self._history
+        earlier_ids = history.stored_results_by_unknown_id.copy()
         self._resolve_commits()
         earlier_result, key_id = history.applied_result, history.key_id
         try:
@@ -175,6 +176,8 @@ class LifetimeCall(Call):
             resolve_outcome(self.gateways, key_id, self.deadline)
         with HISTORY_LOCK:
             # A key that is absent before its limit was never written, or was deleted on purpose.
+            for transaction_id in earlier_ids:
+                history.stored_results_by_unknown_id.pop(transaction_id, None)
             if earlier_result is not None and earlier_result is history.applied_result:
                 history.start_request()
         return None
@@ -187,7 +190,7 @@ class LifetimeCall(Call):
             except OutcomeUnknownError as error:
                 if not error.is_forgotten:
                     raise
-                position = None
+                continue
             if position is None:
                 self._history.stored_results_by_unknown_id.pop(transaction_id, None)
             elif transaction_id in self._history.stored_results_by_unknown_id:

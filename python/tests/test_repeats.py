@@ -128,7 +128,7 @@ class ExpiredKeyTest(PaymentCase):
     def test_remembers_unknown_commit_during_repeat_beside_other_call(self):
         def run_other_call_after_lifetime(forward):
             self.wait_for_expiry()
-            client.run_transaction(self.sell_seat, idempotency_key=IdempotencyKey(self.partition + "/other"))
+            client.run_transaction(lambda tx: tx.put(self.seat, ""), idempotency_key=IdempotencyKey(self.partition + "/other"))
             return deny_request(forward)
 
         client = self.connect_with_faults([drop_reply, deny_request, run_other_call_after_lifetime])
@@ -159,7 +159,7 @@ class ExpiredKeyTest(PaymentCase):
         self.assert_single_payment(self.add_payment(client))
 
     def test_returns_no_result_of_later_request_to_repeat_of_forgotten_commit(self):
-        client = self.connect_with_faults([drop_reply, deny_request, lambda _: FORGOTTEN_REPLY])
+        client = self.connect_with_faults([drop_reply, deny_request] + [lambda _: FORGOTTEN_REPLY, None] * 2)
         self.pay_with_unknown_outcome(client)
         self.wait_for_expiry()
         self.add_payment(self.client, "other", IdempotencyKey(self.partition))

@@ -60,6 +60,9 @@ public interface SnapshotClient {
   CompletableFuture<Result<TablePage>> readTablePage(
       TransactionOptions options, @Nullable Snapshot snapshot, String table, TableCursor cursor);
 
+  /** Returns the turn of an attempt. It {@code needsPin} if that reads records that expire. */
+  AsyncReservation getReservation(long reservationId, boolean needsPin);
+
   /**
    * Commits conditionally, where {@code reads} say that the reads of an attempt are unchanged.
    * Another attempt can follow if they fail, so that stores no refusal for an idempotency key.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Snapshots, read sets and final answers over several HTTP requests. */
 @ExtendWith(SharedCluster.class)
@@ -137,6 +138,29 @@ class HttpTransactionTest {
 
     assertThat(error.get("forgotten").asBoolean()).isTrue();
     assertThat(postJson("scan", range, 200).findValuesAsString("value")).containsExactly("free");
+  }
+
+  @Test
+  void reportsLogTimeOfExpiryInChangeFeed() throws Exception {
+    long expiryMillis = System.currentTimeMillis() + 200;
+    postJson(
+        "commit",
+        Map.of(
+            "puts",
+            List.of(Map.of("key", seat, "value", "held", "expiryTimeMillis", expiryMillis))),
+        200);
+
+    try (var lines = gateway.streamLines("/v1/changes?progress=true&table=" + table, Map.of())) {
+      var logTimes =
+          lines
+              .filter(line -> line.startsWith("data: "))
+              .map(line -> JsonMapper.shared().readTree(line.substring(6)))
+              .filter(event -> event.has("logTimeMillis"))
+              .mapToLong(event -> Long.parseLong(event.get("logTimeMillis").asString()));
+
+      assertThat(logTimes.anyMatch(logTimeMillis -> logTimeMillis >= expiryMillis)).isTrue();
+    }
+    assertThat(postJson("scan", range, 200).get("records")).isEmpty();
   }
 
   private Map<String, Object> createSale(Map<String, ?> fields) {

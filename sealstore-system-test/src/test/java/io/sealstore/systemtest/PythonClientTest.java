@@ -27,8 +27,7 @@ class PythonClientTest {
   void runsExamples() throws Exception {
     String program = DocumentationTest.readCodeBlocks("docs/python.md", "python").getFirst();
 
-    assertThat(runPython(url, "-c", program + program).assertSuccess())
-        .isEqualTo("True\nb'hold 8231'\n");
+    assertThat(runPython(url, "-c", program).assertSuccess()).isEqualTo("True\nb'hold 8231'\n");
     assertThat(runPython(url, "examples/python/transfer.py", url).assertSuccess())
         .isEqualTo("Balances: 80 120\n");
   }

@@ -194,6 +194,8 @@ interface Bodies {
       List<Key> expired,
       List<CounterValue> counters) {}
 
+  record ProgressEvent(long position, long logId, @Nullable Long logTimeMillis) {}
+
   /** The settings of a request. */
   record Options(
       @Nullable Integer timeoutMillis,

@@ -5,6 +5,7 @@ import io.sealstore.client.ChangePage;
 import io.sealstore.client.CommittedTransaction;
 import io.sealstore.http.api.Bodies.ChangeEvent;
 import io.sealstore.http.api.Bodies.CounterValue;
+import io.sealstore.http.api.Bodies.ProgressEvent;
 import io.sealstore.http.api.Bodies.Put;
 import io.sealstore.http.json.Json;
 import io.sealstore.http.server.HttpFailure;
@@ -18,11 +19,18 @@ import tools.jackson.core.JsonGenerator;
 final class ChangeEvents {
   private ChangeEvents() {}
 
-  static byte[] encodePage(ChangePage page) {
+  static byte[] encodePage(ChangePage page, boolean hasProgress) {
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json = Json.createGenerator(output)) {
       for (CommittedTransaction transaction : page.transactions()) {
         writeEvent(json, "id: " + transaction.position().value(), toEvent(transaction));
+      }
+      if (hasProgress) {
+        Long logTimeMillis = page.logTime().map(Instant::toEpochMilli).orElse(null);
+        writeEvent(
+            json,
+            "event: progress",
+            new ProgressEvent(page.resumePosition().value(), page.logId(), logTimeMillis));
       }
       // An id without data advances Last-Event-ID past other tables' writes, and is the heartbeat.
       json.writeRaw("id: " + page.resumePosition().value() + "\n\n");

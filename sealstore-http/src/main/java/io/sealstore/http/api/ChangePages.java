@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The pages that the subscribers of one event loop are waiting for. Those at the head of the log
@@ -19,17 +18,15 @@ final class ChangePages {
   /** A page and, after its first use, its events. */
   static final class SharedPage {
     final ChangePage page;
-    private byte @Nullable [] events;
+    private final Map<Boolean, byte[]> eventsByProgressOption = new HashMap<>(2);
 
     SharedPage(ChangePage page) {
       this.page = page;
     }
 
-    byte[] getEvents() {
-      if (events == null) {
-        events = ChangeEvents.encodePage(page);
-      }
-      return events;
+    byte[] getEvents(boolean hasProgress) {
+      return eventsByProgressOption.computeIfAbsent(
+          hasProgress, _ -> ChangeEvents.encodePage(page, hasProgress));
     }
   }
 

@@ -32,11 +32,12 @@ final class ChangeStream {
   private final Executor eventLoop;
   private final Set<String> tables;
   private final @Nullable Position start;
+  private final boolean hasProgress;
   private long logId;
 
   ChangeStream(
       AsyncSealstoreClient client, ChangePages pages, Executor eventLoop, Request request) {
-    request.checkParameters(Set.of("table", "after", "logId"));
+    request.checkParameters(Set.of("table", "after", "logId", "progress"));
     this.client = client;
     this.pages = pages;
     this.eventLoop = eventLoop;
@@ -47,6 +48,11 @@ final class ChangeStream {
         logIds.isEmpty()
             ? LogIds.NONE
             : Int64Format.parseDecimal("logId", String.join(",", logIds));
+    String progress = String.join(",", request.getParameter("progress"));
+    if (!Set.of("", "true", "false").contains(progress)) {
+      throw new IllegalArgumentException("progress=" + progress + " is not true or false");
+    }
+    this.hasProgress = progress.equals("true");
     tables.forEach(Key::checkTable);
   }
 
@@ -95,7 +101,7 @@ final class ChangeStream {
     Supplier<CompletionStage<Response>> nextPart =
         continueAfter(page.resumePosition(), prefetchedPage);
     return CompletableFuture.supplyAsync(
-        () -> Response.ofEvents(sharedPage.getEvents(), nextPart), eventLoop);
+        () -> Response.ofEvents(sharedPage.getEvents(hasProgress), nextPart), eventLoop);
   }
 
   private Supplier<CompletionStage<Response>> continueAfter(

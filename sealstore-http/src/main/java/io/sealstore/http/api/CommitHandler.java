@@ -22,6 +22,7 @@ import io.sealstore.http.api.Bodies.RollbackRequest;
 import io.sealstore.http.api.Bodies.RollbackResponse;
 import io.sealstore.http.api.Bodies.TransactionIdRequest;
 import io.sealstore.http.api.Bodies.TransactionIdResponse;
+import io.sealstore.http.server.HttpFailure;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.Contention;
 import java.time.Duration;

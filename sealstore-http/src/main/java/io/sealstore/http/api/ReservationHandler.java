@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.sealstore.Key;
 import io.sealstore.client.AsyncReservation.Status;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.ReserveRequest;
@@ -57,9 +58,8 @@ final class ReservationHandler {
     List<Key> keys = new ArrayList<>(requireNonNullElse(request.keys(), List.of()));
     // A claim has only the first keys.
     keys.sort(Comparator.comparing(key -> !state.isConflictKey(key)));
-    return client
-        .get()
-        .getReservation(state.getReservationId())
+    return SnapshotClient.of(client.get())
+        .getReservation(state.getReservationId(), state.needsPin())
         .pollTurn(
             createOptions(request.options(), request.idempotencyKey()),
             Preconditions.convertReadSet(request.readSet()),

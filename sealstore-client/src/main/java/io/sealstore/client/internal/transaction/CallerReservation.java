@@ -17,6 +17,7 @@ import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,13 +31,20 @@ import org.jspecify.annotations.Nullable;
 final class CallerReservation implements AsyncReservation {
   private final Session session;
   private final long reservationId;
+  private final boolean needsPin;
 
+  /** The expiry times that the caller has read are unknown, so the claim asks for a pin. */
   CallerReservation(Session session, long reservationId) {
+    this(session, reservationId, /* needsPin= */ true);
+  }
+
+  CallerReservation(Session session, long reservationId, boolean needsPin) {
     if (reservationId == Contention.NO_RESERVATION) {
       throw new IllegalArgumentException("reservationId=" + reservationId + " is not allowed");
     }
     this.session = session;
     this.reservationId = reservationId;
+    this.needsPin = needsPin;
   }
 
   @Override
@@ -60,10 +68,10 @@ final class CallerReservation implements AsyncReservation {
       conditions = new ArrayList<>(conditions);
       conditions.add(Condition.ofVersion(IdempotencyRecord.createKey(idempotencyKey.name()), 0));
     }
-    // The expiry times that the caller has read are unknown, so the claim asks for a pin.
+    ReadSet reads = Condition.createReadSet(conditions);
     Claim claim =
         Claims.createClaim(
-            Condition.createReadSet(conditions).limitValidUntil(1),
+            needsPin ? reads.limitValidUntil(1) : reads,
             Stream.concat(writtenKeys.stream(), counters.stream().map(Key::toCounterKey)).toList(),
             /* refusedHashes= */ List.of(),
             attemptDuration.toNanos(),

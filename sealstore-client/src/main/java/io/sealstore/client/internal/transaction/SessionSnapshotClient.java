@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncReadTransaction;
+import io.sealstore.client.AsyncReservation;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
@@ -67,6 +68,11 @@ public final class SessionSnapshotClient implements SnapshotClient {
     return new ConditionalCommit(session, options, transactionId, reads, writer)
         .asAttempt(readLogId)
         .startCommitInTurn(reservationId);
+  }
+
+  @Override
+  public AsyncReservation getReservation(long reservationId, boolean needsPin) {
+    return new CallerReservation(session, reservationId, needsPin);
   }
 
   /** Another attempt would fail again. A reader refuses a minimum position that a restore omits. */
