@@ -86,7 +86,8 @@ class HttpTransactionTest {
 
       postJson("read", Map.of("keys", List.of(seat), "options", options), expectedStatus);
       postJson("scan-table", Map.of("table", table, "options", options), expectedStatus);
-      postJson("commit", Map.of("deletes", List.of(seat), "options", options), expectedStatus);
+      putSeat("free");
+      postJson("commit", createSale(Map.of("options", options)), expectedStatus);
     }
     gateway.getPath("/v1/changes?logId=" + (logId ^ 2)).parseJson(410);
   }

@@ -54,7 +54,18 @@ public final class SessionSnapshotClient implements SnapshotClient {
     Key.checkTable(table);
     var policy = new SnapshotPolicy(session, bindOptions(options, snapshot));
     var read = new TablePageRead(session, options, policy, table, cursor);
-    return startRead(options, snapshot, policy, read::startRequest);
+    return startRead(options, snapshot, policy, read::startRequest)
+        .thenApply(page -> {
+          long requiredLogId = session.getRequiredLogId();
+          if (requiredLogId != LogIds.NONE
+              && !LogIds.matchesStoredId(requiredLogId, page.snapshot().logId())) {
+            throw new NotAppliedException(
+                Reason.INVALID_REQUEST,
+                null,
+                "logId=" + requiredLogId + " is not that of the cluster");
+          }
+          return page;
+        });
   }
 
   @Override
