@@ -11,3 +11,5 @@ The reverted attempt to fix that bug missed it, because a running first call had
 **Open.** No fix was attempted, because no time was left to test one. A lifetime that exceeds the duration of all calls and repeats of a request avoids it.
 
 **Test,** expected to fail. `SharedThreadRepeatScenarioTest.remembersCommitForCallThatRunsDuringAnswer`. Python has none.
+
+**Since 0.4.0** the mechanism is [replaced](decisions/request-identity.md), and these tests are no longer expected to fail.

@@ -10,3 +10,5 @@ The id of a failed repeat of A then omits B, and resolves to "not applied" for a
 **Open.** No fix was attempted, because no time was left to test one. A timeout in `TransactionOptions` instead of `orTimeout` avoids it.
 
 **Test,** expected to fail. `SharedThreadRepeatScenarioTest.resolvesCallWhoseFutureHasTimedOutByIdOfRepeat`.
+
+**Since 0.4.0** the mechanism is [replaced](decisions/request-identity.md), and these tests are no longer expected to fail.

@@ -12,3 +12,5 @@ It is also joined to the ids of calls that began after B's answer and the deleti
 A new key for each new request avoids this one.
 
 **Tests,** expected to fail. `SharedThreadRepeatScenarioTest.omitsCommitWithDeletedKeyFromIdOfNewRequest`, and `test_omits_commit_with_deleted_key_from_id_of_new_request` in Python.
+
+**Since 0.4.0** the mechanism is [replaced](decisions/request-identity.md), and these tests are no longer expected to fail.

@@ -22,3 +22,5 @@ The attempt did not cover two cases of the first symptom:
 **Tests,** all expected to fail. In `SharedThreadRepeatScenarioTest`, `remembersCommitUntilEachOverlappingCallerHasAnswer`, `remembersCommitAfterAnswerToSequentialCallerOfSameClient` and `remembersAcknowledgedCommitOfOverlappingCaller`.
 In `RepeatTest`, `returnsNoRecordOfUnidentifiedRequestAfterExpiryOfForgottenCommit`.
 In Python, `test_remembers_commit_until_each_overlapping_caller_has_answer` and `test_returns_no_result_of_later_request_to_repeat_of_forgotten_commit`.
+
+**Since 0.4.0** the mechanism is [replaced](decisions/request-identity.md), and these tests are no longer expected to fail.

@@ -49,6 +49,7 @@ public final class NotAppliedException extends SealstoreException {
   private final transient @Nullable List<FailedPrecondition> failedPreconditions;
   private transient @Nullable List<Retry> retries;
   private byte @Nullable [] storedResult;
+  private @Nullable Reason firstReason;
 
   /** Creates an exception whose message consists of all three arguments. */
   public NotAppliedException(Reason reason, @Nullable Key key, String detail) {
@@ -77,10 +78,20 @@ public final class NotAppliedException extends SealstoreException {
   }
 
   /** Creates the exception of {@link Reason#ALREADY_REFUSED}. */
-  public static NotAppliedException ofStoredRefusal(String detail, byte @Nullable [] storedResult) {
+  public static NotAppliedException ofStoredRefusal(
+      @Nullable Reason firstReason, String detail, byte @Nullable [] storedResult) {
     var failure = new NotAppliedException(Reason.ALREADY_REFUSED, null, detail);
+    failure.firstReason = firstReason;
     failure.storedResult = storedResult;
     return failure;
+  }
+
+  /**
+   * For {@link Reason#ALREADY_REFUSED}, returns the reason for which the first call failed, unless
+   * its function threw or wrote nothing. Otherwise it equals {@link #getReason}.
+   */
+  public Reason getFirstReason() {
+    return firstReason == null ? reason : firstReason;
   }
 
   /**

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.example.booking.Seat.State;
 import io.sealstore.Key;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.ReadTransaction;
 import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SealstoreClient;
@@ -24,10 +27,14 @@ import java.util.TreeMap;
 /**
  * Sells seats. Any number of threads and processes can use one cluster, and every call can be
  * repeated with the same arguments after an exception. The commit of a failed call can still arrive
- * after its repeat. So a refusal is a write of a record that such a commit has read, and aborts it.
+ * after its repeat. So a refusal writes a record that such a commit has read, and aborts it. For a
+ * payment, that is the record of its idempotency key.
  */
 public final class BookingService {
   public static final Duration HOLD_DURATION = Duration.ofMinutes(10);
+
+  /** How long after its first call a hold can be paid for, however often it is renewed. */
+  public static final Duration PAYMENT_PERIOD = Duration.ofHours(1);
 
   private static final byte[] NO_VALUE = {};
 
@@ -101,6 +108,11 @@ public final class BookingService {
           }
           var held = new Seat(State.HELD, hold.id(), clock.instant().plus(HOLD_DURATION));
           keys.forEach(key -> tx.put(key, held.encodeValue()));
+          if (tx.get(createDeadlineKey(hold)).isEmpty()) {
+            // The cluster compares the deadline with its own time.
+            Instant deadline = Instant.now().plus(PAYMENT_PERIOD);
+            tx.put(createDeadlineKey(hold), deadline.toString().getBytes(UTF_8), deadline);
+          }
           return true;
         })
         .value();
@@ -108,37 +120,54 @@ public final class BookingService {
 
   /** Sells the seats of {@code hold} and records the payment, at most once per payment id. */
   public PaymentResult recordPayment(Hold hold, String paymentId) {
-    Key paymentKey = Key.of("payment", paymentId);
-    Key refusalKey = Key.of("refused-payment", paymentId, hold.id());
-    byte[] payment = hold.id().getBytes(UTF_8);
-    List<Key> keys = createKeys(hold.section(), hold.seats());
     // When demand exceeds capacity, the cluster refuses browsing and new holds first.
     TransactionOptions options = TransactionOptions.DEFAULT.withPriority(Priority.HIGH);
-    return client
-        .runTransaction(
-            options,
-            tx -> {
-              Optional<byte[]> earlierPayment = tx.get(paymentKey);
-              if (earlierPayment.isPresent()) {
-                if (!Arrays.equals(earlierPayment.get(), payment)) {
-                  throw new IllegalArgumentException(
-                      "paymentId=" + paymentId + " has paid for another hold");
-                }
-                return PaymentResult.PAID;
-              }
-              if (tx.get(refusalKey).isPresent()) {
-                return PaymentResult.NOT_HELD;
-              }
-              if (!readSeats(tx, hold).stream().allMatch(seat -> seat.isHeldBy(hold.id()))) {
-                tx.put(refusalKey, NO_VALUE);
-                return PaymentResult.NOT_HELD;
-              }
-              var sold = new Seat(State.SOLD, hold.id(), Instant.EPOCH);
-              keys.forEach(key -> tx.put(key, sold.encodeValue()));
-              tx.put(paymentKey, payment);
-              return PaymentResult.PAID;
-            })
-        .value();
+    Optional<byte[]> deadline =
+        client.runReadOnly(options, tx -> tx.get(createDeadlineKey(hold))).value();
+    if (deadline.isPresent()) {
+      IdempotencyKey key =
+          IdempotencyKey.of("payment/" + hold.id() + "/" + paymentId)
+              .withDeadline(Instant.parse(new String(deadline.get(), UTF_8)));
+      try {
+        var result =
+            client.runTransaction(
+                options.withIdempotencyKey(key), tx -> sellSeats(tx, hold, paymentId));
+        return result.isDuplicate() ? PaymentResult.PAID : result.value();
+      } catch (NotAppliedException e) {
+        if (e.getReason() != NotAppliedException.Reason.ALREADY_REFUSED) {
+          throw e;
+        }
+      }
+    }
+    // After a refusal or the deadline, no call of this payment can commit.
+    return client.runReadOnly(options, tx -> isPaid(tx, hold, paymentId)).value()
+        ? PaymentResult.PAID
+        : PaymentResult.NOT_HELD;
+  }
+
+  private PaymentResult sellSeats(Transaction tx, Hold hold, String paymentId) {
+    if (isPaid(tx, hold, paymentId)) {
+      return PaymentResult.PAID;
+    }
+    if (!readSeats(tx, hold).stream().allMatch(seat -> seat.isHeldBy(hold.id()))) {
+      return PaymentResult.NOT_HELD;
+    }
+    var sold = new Seat(State.SOLD, hold.id(), Instant.EPOCH);
+    createKeys(hold.section(), hold.seats()).forEach(key -> tx.put(key, sold.encodeValue()));
+    tx.put(Key.of("payment", paymentId), hold.id().getBytes(UTF_8));
+    return PaymentResult.PAID;
+  }
+
+  private static boolean isPaid(ReadTransaction tx, Hold hold, String paymentId) {
+    Optional<byte[]> payment = tx.get(Key.of("payment", paymentId));
+    if (payment.isPresent() && !Arrays.equals(payment.get(), hold.id().getBytes(UTF_8))) {
+      throw new IllegalArgumentException("paymentId=" + paymentId + " has paid for another hold");
+    }
+    return payment.isPresent();
+  }
+
+  private static Key createDeadlineKey(Hold hold) {
+    return Key.of("payment-deadline", hold.section(), hold.id());
   }
 
   private List<Seat> readSeats(Transaction tx, Hold hold) {

@@ -269,7 +269,13 @@ final class KeyedCall<T extends @Nullable Object> {
       String detail =
           "the request with idempotencyKey=%s was refused with cause=%s at position=%s; a new try needs a new key"
               .formatted(key.name(), outcome.refusal(), record.version());
-      result.completeExceptionally(NotAppliedException.ofStoredRefusal(detail, outcome.result()));
+      Reason firstReason =
+          switch (outcome.refusal()) {
+            case NO_WRITES, EXCEPTION -> null;
+            default -> Reason.valueOf(outcome.refusal().name());
+          };
+      result.completeExceptionally(
+          NotAppliedException.ofStoredRefusal(firstReason, detail, outcome.result()));
     } else {
       onDuplicate.accept(
           new TransactionResult<T>(
