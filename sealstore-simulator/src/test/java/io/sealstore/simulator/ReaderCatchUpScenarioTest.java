@@ -56,7 +56,7 @@ class ReaderCatchUpScenarioTest {
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
   private final MessageRule expiryMessages = holdTicksAndPurges(cluster);
 
-  /** The entries arrive at different times between two rounds of clock readings. */
+  /** The entries arrive at different times between two polls of the readers. */
   @ParameterizedTest
   @ValueSource(ints = {10, 40, 70})
   void returnsNoOverdueHoldToReadThatAwaitsItsReplay(int delayMillis) {
@@ -87,7 +87,6 @@ class ReaderCatchUpScenarioTest {
     assertThat(keys).isEmpty();
   }
 
-  /** The hold's shard has two of the keys, so it holds the read instead of refusing it. */
   @Test
   void returnsNoOverdueHoldToReadOfTwoShardsThatAwaitsItsDelete() {
     commitOverdueHold();
@@ -267,7 +266,7 @@ class ReaderCatchUpScenarioTest {
     assertThat(result.value()).isPresent();
   }
 
-  /** Each read meets holds that are overdue by then, but only the first were so at the start. */
+  /** Each read meets holds that expired over 1 s ago and await their purge. */
   @Test
   void finishesTransactionOfTwoReadsWhileHoldsKeepBecomingOverdue() {
     startLateExpiry(Duration.ofMillis(1200));
@@ -285,7 +284,6 @@ class ReaderCatchUpScenarioTest {
         .allMatch(record -> record.expiryTime().orElseThrow().toEpochMilli() > overdueMillis);
   }
 
-  /** The wait outlasts the gateway's timeout, so the client repeats its request. */
   @Test
   void scansTableWhileEachDeleteTakesSixSeconds() {
     startLateExpiry(Duration.ofSeconds(6));
@@ -342,7 +340,7 @@ class ReaderCatchUpScenarioTest {
         .allMatch(record -> record.expiryTime().orElseThrow().toEpochMilli() > overdueMillis);
   }
 
-  /** The hold becomes overdue while the scan is delayed, and its delete takes another 5 s. */
+  /** The hold becomes overdue while the scan is delayed, and the tick takes another 5 s. */
   @Test
   void returnsNoOverdueHoldToDelayedScanOfCallThatCanWrite() {
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
@@ -367,7 +365,7 @@ class ReaderCatchUpScenarioTest {
     MessageRule requests = cluster.holdMessages(ScanRequest.class);
     var section = ScanQuery.ofPartition(HOLD.getTable(), HOLD.getPartitionKey());
     var scan = client.runReadOnly(view -> view.scan(section));
-    cluster.runFor(Duration.ofMillis(6500)); // The third copy has an age of 6 s.
+    cluster.runFor(Duration.ofMillis(6500));
     requests.releaseMessages();
     cluster.runFor(Duration.ofSeconds(1));
 
@@ -389,7 +387,6 @@ class ReaderCatchUpScenarioTest {
     assertThat(scan.isDone() && !scan.isCompletedExceptionally()).as("isSuccessful").isTrue();
   }
 
-  /** Other commits keep the comparison's snapshot recent, so the gateway does not check it. */
   @Test
   void sellsNothingOnUnchangedRangeWithOverdueHold() {
     commitWrites(

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.reader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -70,10 +71,7 @@ final class PurgeScheduler {
   private final Version1IdempotencyScan version1Scan;
   private final Metrics.Counter purgedCounter;
   private final Map<Long, Purge> purgesByRequestId = new LinkedHashMap<>();
-
-  /** When each gateway last polled this reader, in the order in which purges use them. */
-  private final Map<Peer, Long> pollNanosByGateway = new LinkedHashMap<>();
-
+  private final PurgeGateway gateways;
   private long resumeNanos;
   private boolean isRoundDue;
 
@@ -81,6 +79,7 @@ final class PurgeScheduler {
     this.context = context;
     this.environment = context.environment();
     this.shard = shard;
+    this.gateways = new PurgeGateway(environment);
     this.resumeNanos = environment.getNanoTime();
     this.backlogTimer = new OnDemandTimer(environment, () -> isRoundDue = true);
     this.version1Scan = new Version1IdempotencyScan(shard.buckets());
@@ -104,7 +103,7 @@ final class PurgeScheduler {
   }
 
   void recordPoll(Peer gateway) {
-    pollNanosByGateway.put(gateway, environment.getNanoTime());
+    gateways.recordPoll(gateway);
   }
 
   /** Forgets the purges of a discarded state. The next state queues all of its records anew. */
@@ -147,7 +146,7 @@ final class PurgeScheduler {
       }
       purges.remove();
       if (purge.resultPosition == UNANSWERED) {
-        pollNanosByGateway.remove(purge.gateway); // Its next poll makes it the last choice.
+        gateways.recordFailure(requireNonNull(purge.gateway));
       }
       int recordCount = purge.records.size();
       purge.records.removeIf(record -> !state.getStore().isStored(record));
@@ -169,7 +168,7 @@ final class PurgeScheduler {
             .limit(KEYS_PER_PURGE)
             .toList();
     long requestId = environment.createRequestId();
-    purge.gateway = keys.isEmpty() ? null : findGateway();
+    purge.gateway = keys.isEmpty() ? null : gateways.findGateway();
     purge.deadlineNanos = environment.getNanoTime() + Timing.MAX_LAG_NANOS;
     purge.resultPosition = purge.gateway == null ? 0 : UNANSWERED;
     purgesByRequestId.put(requestId, purge);
@@ -200,7 +199,7 @@ final class PurgeScheduler {
 
   /** No reply can arrive any more, so the next request need not wait for a timeout. */
   private void handleDisconnect(Peer peer) {
-    pollNanosByGateway.remove(peer);
+    gateways.recordFailure(peer);
     for (Purge purge : purgesByRequestId.values()) {
       if (peer.equals(purge.gateway)) {
         purge.deadlineNanos = environment.getNanoTime();
@@ -210,12 +209,6 @@ final class PurgeScheduler {
 
   private void pausePurges(long durationNanos) {
     resumeNanos = Math.max(resumeNanos, environment.getNanoTime() + durationNanos);
-  }
-
-  private @Nullable Peer findGateway() {
-    long nowNanos = environment.getNanoTime();
-    pollNanosByGateway.values().removeIf(nanos -> nowNanos - nanos > Timing.REPORT_EXPIRY_NANOS);
-    return pollNanosByGateway.keySet().stream().findFirst().orElse(null);
   }
 
   /** Each replica of a shard leaves the previous one time to purge a record. */
