@@ -113,12 +113,19 @@ final class PurgeScheduler {
 
   /** Sends the purges that are due. {@code state} must be readable and recent. */
   void continuePurges(ShardState state) {
-    if (!isRoundDue || environment.getNanoTime() < resumeNanos) {
+    if (!isRoundDue) {
       return;
     }
     isRoundDue = false;
-    RecordStore store = state.getStore();
     List<Purge> purges = removeEndedPurges(state);
+    if (!isPaused()) {
+      addNewPurges(state, purges);
+    }
+    purges.forEach(purge -> sendPurge(state, purge));
+  }
+
+  private void addNewPurges(ShardState state, List<Purge> purges) {
+    RecordStore store = state.getStore();
     int maxCount = Math.min(PURGES_PER_ROUND, MAX_OPEN_PURGE_COUNT - purgesByRequestId.size());
     long dueMillis = store.getLogTime().millis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
     for (int count = purges.size(); count < maxCount && store.hasDueRecords(dueMillis); count++) {
@@ -131,7 +138,6 @@ final class PurgeScheduler {
       backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
     }
     purges.removeIf(purge -> purge.records.isEmpty());
-    purges.forEach(purge -> sendPurge(state, purge));
   }
 
   /** Returns those that have records left, up to one round of them. */
@@ -168,7 +174,7 @@ final class PurgeScheduler {
             .limit(KEYS_PER_PURGE)
             .toList();
     long requestId = environment.createRequestId();
-    purge.gateway = keys.isEmpty() ? null : gateways.findGateway();
+    purge.gateway = keys.isEmpty() || isPaused() ? null : gateways.findGateway();
     purge.deadlineNanos = environment.getNanoTime() + Timing.MAX_LAG_NANOS;
     purge.resultPosition = purge.gateway == null ? 0 : UNANSWERED;
     purgesByRequestId.put(requestId, purge);
@@ -205,6 +211,10 @@ final class PurgeScheduler {
         purge.deadlineNanos = environment.getNanoTime();
       }
     }
+  }
+
+  private boolean isPaused() {
+    return environment.getNanoTime() < resumeNanos;
   }
 
   private void pausePurges(long durationNanos) {
