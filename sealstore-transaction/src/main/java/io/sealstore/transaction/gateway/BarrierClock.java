@@ -37,7 +37,7 @@ final class BarrierClock {
     this.readers = readers;
     this.checkNanos = environment.getNanoTime();
     this.checkWallClockMillis = environment.getWallClockMillis();
-    this.roundStartNanos = checkNanos - Timing.MAX_LAG_NANOS;
+    this.roundStartNanos = checkNanos - Timing.SETTLING_TIME_NANOS;
     this.roundEndNanos = roundStartNanos;
     environment.schedule(0, this::startRound);
     environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::startRound);
@@ -58,9 +58,18 @@ final class BarrierClock {
     return roundStartNanos < pauseEndNanos || isCheckLate();
   }
 
-  /** Returns whether a stamp would be recent enough as the commit time of a batch. */
+  /** Returns whether {@link #getPassedMillis} is recent. */
   boolean isCurrent() {
-    return environment.getNanoTime() - roundEndNanos < Timing.MAX_LAG_NANOS && !hasPaused();
+    return hasRoundWithin(Timing.MAX_LAG_NANOS);
+  }
+
+  /** On a saturated link, rounds take seconds, and the monotonic clock bridges them. */
+  boolean hasCommitTime() {
+    return hasRoundWithin(Timing.SETTLING_TIME_NANOS);
+  }
+
+  private boolean hasRoundWithin(long ageNanos) {
+    return environment.getNanoTime() - roundEndNanos < ageNanos && !hasPaused();
   }
 
   /** Returns whether the replicas' clocks differ by too much for a commit time. */
@@ -72,13 +81,9 @@ final class BarrierClock {
   BatchStamp createStamp() {
     BarrierTime time = barrier.getTime();
     long commitMillis =
-        Math.max(
-            time.passedMillis(),
-            roundTime.passedMillis() + getAgeMillis(roundEndNanos, Timing.MAX_LAG_NANOS));
+        Math.max(time.passedMillis(), roundTime.passedMillis() + getAgeMillis(roundEndNanos));
     long upperMillis =
-        Math.max(
-            time.upperMillis(),
-            roundTime.upperMillis() + getAgeMillis(roundStartNanos, Timing.READ_TIMEOUT_NANOS));
+        Math.max(time.upperMillis(), roundTime.upperMillis() + getAgeMillis(roundStartNanos));
     return new BatchStamp(
         hasDisagreement() ? 0 : commitMillis,
         Math.max(upperMillis, readers.getLogTimeMillis()),
@@ -86,9 +91,10 @@ final class BarrierClock {
         time);
   }
 
-  /** {@code maxNanos} bounds the effect of a jump of the monotonic clock. */
-  private long getAgeMillis(long sinceNanos, long maxNanos) {
-    return NANOSECONDS.toMillis(Math.min(environment.getNanoTime() - sinceNanos, maxNanos));
+  /** The limit bounds the effect of a jump of the monotonic clock. */
+  private long getAgeMillis(long sinceNanos) {
+    return NANOSECONDS.toMillis(
+        Math.min(environment.getNanoTime() - sinceNanos, Timing.SETTLING_TIME_NANOS));
   }
 
   /** A suspension of the host can stop the monotonic clock. */

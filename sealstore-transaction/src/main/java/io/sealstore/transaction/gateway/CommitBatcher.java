@@ -278,7 +278,9 @@ final class CommitBatcher {
     long nowNanos = environment.getNanoTime();
     int maxRequestCount = settings.staging().isEnabled() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
-        && canAppend()
+        && diskPressure.acceptsDeletes()
+        && clock.hasCommitTime()
+        && hasRecentStamp(queue.getFirst())
         && appender.getAwaitingGrantCount() < maxRequestCount
         && appender.computeFreeBytes() > 0
         && (backlog.queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
@@ -288,7 +290,8 @@ final class CommitBatcher {
       int batchBytes = 0;
       while (!queue.isEmpty()
           && commits.size() < Position.MAX_RECORDS_PER_ENTRY
-          && batchBytes < maxBatchBytes) {
+          && batchBytes < maxBatchBytes
+          && hasRecentStamp(queue.getFirst())) {
         Commit commit = queue.removeFirst();
         backlog.recordDequeue(commit.call().sizeBytes());
         if (!tryDropCommit(commit, nowNanos)) {
@@ -300,7 +303,10 @@ final class CommitBatcher {
         startBatch(commits, batchBytes);
       }
     }
-    while (!splitQueue.isEmpty() && canAppend()) {
+    while (!splitQueue.isEmpty()
+        && diskPressure.acceptsDeletes()
+        && clock.hasCommitTime()
+        && hasRecentStamp(splitQueue.getFirst())) {
       Commit commit = splitQueue.removeFirst();
       if (tryDropCommit(commit, nowNanos)) {
         continue;
@@ -311,8 +317,8 @@ final class CommitBatcher {
     }
   }
 
-  private boolean canAppend() {
-    return diskPressure.acceptsDeletes() && clock.isCurrent();
+  private boolean hasRecentStamp(Commit commit) {
+    return !commit.submission().transaction().dependsOnTime() || clock.isCurrent();
   }
 
   private boolean tryDropCommit(Commit commit, long nowNanos) {
@@ -493,7 +499,9 @@ final class CommitBatcher {
     /** After an outage, the batch must not get the stamp of a round before it. */
     @Override
     public boolean tryWithdraw() {
-      if (clock.isCurrent()) {
+      if (clock.isCurrent()
+          || (clock.hasCommitTime()
+              && commits.stream().allMatch(CommitBatcher.this::hasRecentStamp))) {
         return false;
       }
       batches.remove(batchId);

@@ -62,6 +62,7 @@ final class Purger {
       reader.send(admission.createDiskFullRefusal(request.requestId()));
       return;
     }
+    // The size is that in the log, because it also counts towards the window of appends.
     ClientCall call =
         admission.admitRequest(
             admission.getSession(reader),
@@ -69,7 +70,9 @@ final class Purger {
             request.requestId(),
             Priority.NORMAL,
             /* isContinuation= */ true,
-            request.keys().stream().mapToLong(AdmissionControl::getKeyBytes).sum());
+            request.keys().stream()
+                .mapToLong(key -> 2L * Long.BYTES + key.getEncoded().length)
+                .sum());
     if (call != null) {
       appendPurge(
           call.withDeadline(environment.getNanoTime() + Timing.LOSS_TIMEOUT_NANOS),
