@@ -85,6 +85,16 @@ class FastLayoutClockScenarioTest {
     checkExpiry();
   }
 
+  /** The replies are the same as after a suspension of the two other hosts. */
+  @Test
+  void expiresHoldLateByErrorOfOnlyReplica() {
+    Duration error = Duration.ofSeconds(3);
+    cluster.getNetwork().getHost("layout").setWallClockError(Duration.ZERO);
+    cluster.getNetwork().getHost("reader").setWallClockError(error);
+
+    checkExpiry(/* maxLateness= */ error.plusMillis(500));
+  }
+
   private void pauseLayoutServer() {
     cluster.getNode("layout").pause();
     cluster.runFor(Duration.ofMillis(1300));
@@ -99,6 +109,10 @@ class FastLayoutClockScenarioTest {
   }
 
   private void checkExpiry() {
+    checkExpiry(/* maxLateness= */ Duration.ofSeconds(2));
+  }
+
+  private void checkExpiry(Duration maxLateness) {
     cluster.runFor(Duration.ofSeconds(4));
     cluster.waitForResult(
         client.commitConditionally(
@@ -108,8 +122,8 @@ class FastLayoutClockScenarioTest {
 
     cluster.runFor(TIME_TO_LIVE.minusMillis(100));
     assertThat(hasHold()).as("hold exists 0.1 s before its expiry").isTrue();
-    cluster.runFor(Duration.ofMillis(2100));
-    assertThat(hasHold()).as("hold exists 2 s after its expiry").isFalse();
+    cluster.runFor(maxLateness.plusMillis(100));
+    assertThat(hasHold()).as("hold exists %s after its expiry", maxLateness).isFalse();
   }
 
   private boolean hasHold() {

@@ -15,6 +15,7 @@ import io.sealstore.client.Retry;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.server.NodeSettings;
@@ -158,6 +159,19 @@ class ValidUntilScenarioTest {
 
     assertThatThrownBy(() -> cluster.waitForResult(purchase))
         .hasMessageContaining("CONDITION_FAILED");
+  }
+
+  @Test
+  void countsNoHoldThatExpiresDuringDeletionOfItsRange() {
+    holdTicksAndPurges(cluster);
+    putHold();
+    MessageRule commits = cluster.holdMessages(CommitRequest.class);
+    var deletion = client.deleteRange(DEFAULT, ScanQuery.ofPartition(HOLD));
+
+    cluster.runFor(DELAY);
+    commits.releaseMessages();
+
+    assertThat(cluster.waitForResult(deletion)).isZero();
   }
 
   @Test

@@ -50,12 +50,12 @@ final class AttemptDeletion {
 
   private CompletableFuture<Optional<ScanQuery>> collectKeys(ScanQuery query, int remainingCount) {
     int limit = Math.min(remainingCount, Limits.MAX_TRANSACTION_KEYS + 1);
-    return new RangeScan(attempt, isRangeTracked, query.withLimit(limit), PAGE_BYTES)
-        .startRead()
+    var scan = new RangeScan(attempt, isRangeTracked, query.withLimit(limit), PAGE_BYTES);
+    return scan.startRead()
         .thenCompose(page -> {
           page.records().stream()
               .filter(record -> record.version() <= maxVersion)
-              .forEach(this::addRecord);
+              .forEach(record -> addRecord(scan, record));
           int restCount = remainingCount - page.records().size();
           Optional<ScanQuery> rest = page.nextQuery().map(next -> next.withLimit(query.getLimit()));
           return rest.isEmpty() || restCount == 0
@@ -64,13 +64,13 @@ final class AttemptDeletion {
         });
   }
 
-  private void addRecord(VersionedRecord record) {
+  private void addRecord(RangeScan scan, VersionedRecord record) {
     Key key = record.key();
     fenceCount += IdempotencyRecord.isFence(key, record.value()) ? 1 : 0;
     keys.add(key);
     Limits.checkLimit("writeCount", keys.size(), Limits.MAX_TRANSACTION_KEYS);
     if (!isRangeTracked) {
-      attempt.reads.addKey(key);
+      scan.trackRecord(record);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
   private int ownWriteIndex;
   private long receivedBytes;
   private SortKeyRange unreadRange;
+  private ReadTime time = ReadTime.NONE;
 
   RangeScan(Attempt attempt, boolean isTracked, ScanQuery query, long maxBytes) {
     super(attempt, isTracked);
@@ -39,6 +41,16 @@ final class RangeScan extends AttemptRead<ScanPage> {
     this.order = query.isReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
     this.ownWrites = attempt.writes.collectMutations(query.getPartition(), range, order);
     this.unreadRange = range;
+  }
+
+  /** Adds {@code record}, which this untracked scan has returned, to the attempt's reads. */
+  void trackRecord(VersionedRecord record) {
+    attempt.reads.addKey(record.key());
+    record
+        .expiryTime()
+        .ifPresent(expiryTime ->
+            attempt.reads.addExpiry(
+                record.key(), expiryTime.toEpochMilli(), time, /* isTracked= */ true));
   }
 
   @Override
@@ -70,6 +82,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
     if (!attempt.acceptReply(this, reply.snapshot(), reply.time())) {
       return;
     }
+    time = reply.time().mergeTime(time);
     List<Row> rows = reply.rows();
     for (int index = 0; index < rows.size() && !isFull(); index++) {
       Row row = rows.get(index);

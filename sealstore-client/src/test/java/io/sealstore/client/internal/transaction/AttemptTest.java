@@ -43,7 +43,8 @@ class AttemptTest {
     cluster.answerRead(SNAPSHOT, createValue("a"));
 
     assertThat(cluster.answerRead(SNAPSHOT, createValue("b")).selector())
-        .isEqualTo(SnapshotSelector.ofExact(SNAPSHOT));
+        .isEqualTo(
+            SnapshotSelector.ofExact(SNAPSHOT).withAttempt(ScriptedCluster.PASSED_MILLIS, 0));
     assertThat(getValue(first)).contains(encodeText("a"));
     assertThat(getValue(second)).contains(encodeText("b"));
   }

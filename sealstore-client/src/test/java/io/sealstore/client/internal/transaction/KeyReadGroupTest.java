@@ -50,7 +50,9 @@ class KeyReadGroupTest {
 
     assertThat(first.keys()).containsExactly(FIRST_KEY, SECOND_KEY);
     assertThat(second.keys()).containsExactly(Key.of("t", "a"), Key.of("t", "b"));
-    assertThat(second.selector()).isEqualTo(SnapshotSelector.ofExact(SNAPSHOT));
+    assertThat(second.selector())
+        .isEqualTo(
+            SnapshotSelector.ofExact(SNAPSHOT).withAttempt(ScriptedCluster.PASSED_MILLIS, 0));
     assertThat(getValue(result).value()).isEqualTo("xy");
   }
 

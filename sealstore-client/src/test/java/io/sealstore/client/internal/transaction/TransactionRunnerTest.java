@@ -110,7 +110,9 @@ class TransactionRunnerTest {
     var contention =
         cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), /* isFromLog= */ true).contention();
     assertThat(cluster.answerRead(LATER_SNAPSHOT, HELD).selector())
-        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0));
+        .isEqualTo(
+            new SnapshotSelector(Mode.AT_LEAST, POSITION, 0)
+                .withAttempt(ScriptedCluster.PASSED_MILLIS, 0));
 
     assertThat(contention.reservationId()).isZero();
     assertThat(getValue(result).value()).isFalse();
