@@ -1,0 +1,162 @@
+package io.sealstore.log.client;
+
+import static io.sealstore.log.Fixtures.createGroup;
+import static io.sealstore.log.Fixtures.createMember;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.sealstore.log.BatchSlots;
+import io.sealstore.log.TestNetwork;
+import io.sealstore.log.TestNode;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.AdminMessage.TimeReply;
+import io.sealstore.protocol.message.AdminMessage.TimeRequest;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
+import io.sealstore.protocol.message.LogMessage.Watermark;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bounds of time that a read barrier derives from wrong and silent clocks (rule 13). */
+class BarrierTimeTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  /** A round that takes longer has waited for a timeout. */
+  private static final long MAX_ROUND_MILLIS = 5;
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestNode gateway = new TestNode(network, "gateway");
+  private final ReadBarrier barrier =
+      new ReadBarrier(gateway.context, 0, new BatchSlots(gateway.context));
+  private final Map<String, Long> errorMillisByNodeId = new HashMap<>();
+  private final Set<String> silentIds = new HashSet<>();
+  private final Set<String> askedIds = new HashSet<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void outvotesWrongClockAndThenAsksOnlyOthers(long errorMillis) {
+    startCluster(1, "s1", "s2", "s3");
+    assertBounds(0);
+
+    errorMillisByNodeId.put("s1", errorMillis);
+
+    assertBounds(0);
+    assertBounds(0);
+    assertThat(askedIds).containsExactlyInAnyOrder("s2", "s3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void enclosesBothClocksAndAwaitsSilentReplicaOnce(long errorMillis) {
+    startCluster(1, "s1", "s2", "s3");
+    errorMillisByNodeId.put("s1", errorMillis);
+    silentIds.add("s3");
+
+    assertBounds(errorMillis);
+    assertThat(runRound()).isLessThan(MAX_ROUND_MILLIS);
+
+    silentIds.clear();
+    runRound();
+    network.advanceTime(1);
+    assertBounds(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void widensBoundsAtJumpOfOnlyReplicaEvenIfReferencesFallSilent(long errorMillis) {
+    startCluster(0, "s1");
+    assertBounds(0);
+    runRound();
+    assertThat(askedIds).containsExactly("s1");
+
+    errorMillisByNodeId.put("s1", errorMillis);
+    silentIds.addAll(List.of("s2", "s3", "s4"));
+
+    assertBounds(errorMillis);
+    assertThat(runRound()).isLessThan(MAX_ROUND_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void neverOutvotesOnlyReplica(long errorMillis) {
+    List.of("s2", "s3", "s4").forEach(nodeId -> errorMillisByNodeId.put(nodeId, errorMillis));
+    startCluster(0, "s1");
+
+    assertBounds(errorMillis);
+  }
+
+  /** Expects that the bounds of a new round are the true time and that plus {@code errorMillis}. */
+  private void assertBounds(long errorMillis) {
+    runRound();
+    assertThat(barrier.getTime().passedMillis() - getNowMillis())
+        .isNotPositive()
+        .isCloseTo(Math.min(0, errorMillis), within(MAX_ROUND_MILLIS + 200));
+    assertThat(barrier.getTime().upperMillis() - getNowMillis())
+        .isCloseTo(Math.max(0, errorMillis), within(MAX_ROUND_MILLIS + 200));
+  }
+
+  /** Returns its duration in milliseconds. */
+  private long runRound() {
+    long startMillis = getNowMillis();
+    var isFinished = new AtomicBoolean();
+    askedIds.clear();
+    gateway
+        .context
+        .environment()
+        .schedule(0, () -> barrier.requestBarrier(_ -> isFinished.set(true), () -> {}));
+    network.waitUntil(isFinished::get, 1000);
+    return getNowMillis() - startMillis;
+  }
+
+  private void startCluster(int tolerance, String... replicaIds) {
+    var sequencer = new TestNode(network, "sequencer");
+    sequencer
+        .context
+        .environment()
+        .addMessageHandler(
+            WatermarkRequest.class,
+            (sender, request) -> sender.send(new Watermark(request.requestId(), 1)));
+    List.of("s1", "s2", "s3", "s4").forEach(this::startNode);
+    network.setFilter((senderId, _, _) -> !silentIds.contains(senderId));
+    var layout =
+        new Layout(
+            1,
+            tolerance,
+            Layout.FIRST_OFFSET,
+            Layout.FIRST_OFFSET,
+            sequencer.getSelf(),
+            createGroup(),
+            List.of(createGroup(replicaIds)),
+            List.of());
+    sequencer.sendMessage(gateway, new NewLayout(layout));
+  }
+
+  private void startNode(String nodeId) {
+    Environment environment = new TestNode(network, nodeId).context.environment();
+    environment.addMessageHandler(
+        ConfirmRequest.class,
+        (sender, request) ->
+            sender.send(new Confirm(request.requestId(), createMember(nodeId), readClock(nodeId))));
+    environment.addMessageHandler(
+        TimeRequest.class,
+        (sender, request) -> sender.send(new TimeReply(request.requestId(), readClock(nodeId))));
+  }
+
+  private long readClock(String nodeId) {
+    askedIds.add(nodeId);
+    return getNowMillis() + errorMillisByNodeId.getOrDefault(nodeId, 0L);
+  }
+
+  private long getNowMillis() {
+    return 10 * HOUR_MILLIS + gateway.context.environment().getNanoTime() / 1_000_000;
+  }
+}
