@@ -89,9 +89,6 @@ public final class NodeHealth {
   /** Reader or storage: whether the node's polls for releases get no answer. */
   public boolean isSequencerSilent;
 
-  /** Gateway: whether its rounds of clock readings bound no time. */
-  public boolean lacksClusterTime;
-
   /** Storage: whether its writes keep taking longer than a replica may lag. */
   public BooleanSupplier isStorageDiskSlow = () -> false;
 
@@ -147,7 +144,6 @@ public final class NodeHealth {
         gateway,
         isStopping,
         isSequencerSilent,
-        lacksClusterTime,
         isStorageDiskSlow.getAsBoolean(),
         drainedIncarnation,
         isLayoutDiskBusy.getAsBoolean() || isStorageDiskBusy.getAsBoolean(),

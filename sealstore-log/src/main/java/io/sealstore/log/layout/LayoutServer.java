@@ -109,7 +109,7 @@ public final class LayoutServer {
             planner,
             epochLog,
             () -> controller.findRefusal().or(detector::findPeerRefusal));
-    ClusterGauges.registerGauges(environment.getMetrics(), reporter::createStatus);
+    ClusterGauges.registerGauges(environment.getMetrics(), reporter);
     addAdminHandlers(environment, admin, reporter);
     environment.addMessageHandler(
         LossReport.class, (_, report) -> cluster.getAmendments().reportLoss(report.lostWitness()));

@@ -31,7 +31,6 @@ import io.sealstore.protocol.Role;
  * @param gateway gateway: whether its requests complete, and how fast
  * @param isStopping whether the process is about to exit
  * @param isSequencerSilent reader or storage: whether its polls for releases get no answer
- * @param lacksClusterTime gateway: whether its rounds of clock readings bound no time
  * @param isDiskSlow storage: whether its writes keep taking longer than a replica may lag
  * @param drainedIncarnation the last incarnation of the node that an operator has drained, or 0
  * @param isDiskBusy layout server or storage: whether a write has been running since before the
@@ -64,7 +63,6 @@ public record Health(
     GatewayState gateway,
     boolean isStopping,
     boolean isSequencerSilent,
-    boolean lacksClusterTime,
     boolean isDiskSlow,
     long drainedIncarnation,
     boolean isDiskBusy,
@@ -95,7 +93,6 @@ public record Health(
           false,
           BucketRange.NONE,
           GatewayState.INITIAL,
-          false,
           false,
           false,
           false,
@@ -140,7 +137,6 @@ public record Health(
         gateway,
         isStopping,
         isSequencerSilent,
-        lacksClusterTime,
         isDiskSlow,
         drainedIncarnation,
         isDiskBusy,

@@ -88,7 +88,7 @@ public final class StatusReporter {
       addCutLinks(isAvailable, problems);
       problems.addAll(redundancyProblems);
       problems.addAll(DomainReporter.listProblems(cluster.getTopology()));
-      addGatewaysWithoutTime(problems);
+      problems.addAll(createClockReport().listProblems());
       addUnavailableGateways(problems);
       addMissingStripes(layout, problems);
       addFullReaders(problems);
@@ -278,16 +278,12 @@ public final class StatusReporter {
     }
   }
 
-  private void addGatewaysWithoutTime(List<Problem> problems) {
-    List<String> gatewayIds = selectLiveNodeIds(Role.GATEWAY, Health::lacksClusterTime);
-    if (!gatewayIds.isEmpty()) {
-      problems.add(
-          new Problem(
-              "Gateway nodes="
-                  + gatewayIds
-                  + " lack the cluster's time, so they refuse commits with a time to live or an idempotency key.",
-              "Start the layout servers that are down, and check these gateways' links to the others."));
-    }
+  ClockReport createClockReport() {
+    List<NodeStatus> nodes =
+        cluster.getTopology().nodes().stream()
+            .map(node -> monitor.getNodeStatus(node.id()))
+            .toList();
+    return new ClockReport(cluster.getTopology(), cluster.getLayout(), nodes);
   }
 
   private void addUnavailableGateways(List<Problem> problems) {
