@@ -201,7 +201,8 @@ public sealed interface ClientMessage extends Message {
 
   /** Has a released {@code position} at which {@code status} holds, or 0. */
   @WireId(33)
-  record CloseKeyReply(long requestId, Status status, long position, VersionedValue record)
+  record CloseKeyReply(
+      long requestId, CloseKeyReply.Status status, long position, VersionedValue record)
       implements ClientMessage {
     /** What the log has decided. */
     public enum Status {
@@ -433,7 +434,8 @@ public sealed interface ClientMessage extends Message {
 
   /** The next attempt should read at or after {@code position}, which may never be released. */
   @WireId(37)
-  record ReserveReply(long requestId, Status status, long position) implements ClientMessage {
+  record ReserveReply(long requestId, ReserveReply.Status status, long position)
+      implements ClientMessage {
     /** A gateway answers within this time. */
     public static final long MAX_POLL_NANOS = Timing.REFRESH_INTERVAL_NANOS;
 

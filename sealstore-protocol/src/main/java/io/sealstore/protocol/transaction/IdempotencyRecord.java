@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealstore.Key;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -60,7 +59,6 @@ public record IdempotencyRecord(
   private static final int HAS_RESULT = 0x20;
   private static final int FINGERPRINT_BYTES = 1 + Integer.BYTES;
   private static final int FINGERPRINT_BITS = FINGERPRINT_BYTES * Byte.SIZE;
-  private static final long VERSION_1_LIFETIME_MILLIS = Duration.ofHours(24).toMillis();
 
   /** Reduces {@code fingerprint} to the bits that are stored. */
   public IdempotencyRecord(
@@ -91,15 +89,6 @@ public record IdempotencyRecord(
     return IntStream.range(0, PARTITION_COUNT)
         .mapToObj(index -> createKey(index, new byte[0]))
         .toList();
-  }
-
-  /**
-   * Returns whether {@code value} has version 1 and is older than that version's fixed lifetime.
-   */
-  public static boolean isExpiredVersion1(byte[] value, long nowMillis) {
-    return value.length == 1 + Long.BYTES
-        && value[0] == 1
-        && ByteBuffer.wrap(value).getLong(1) < nowMillis - VERSION_1_LIFETIME_MILLIS;
   }
 
   /** Returns whether {@code value}, of the record of an idempotency key, is a fence. */

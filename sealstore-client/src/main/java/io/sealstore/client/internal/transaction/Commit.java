@@ -8,7 +8,6 @@ import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
-import io.sealstore.client.Retry;
 import io.sealstore.client.internal.request.Request;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
@@ -157,12 +156,6 @@ final class Commit extends Request {
   /** Returns the first condition of a commit with a key: no write follows its origin position. */
   static Condition createUnusedCondition(Key recordKey) {
     return Condition.ofAbsenceSince(recordKey, /* position= */ Long.MAX_VALUE);
-  }
-
-  static RuntimeException addRetries(RuntimeException failure, List<Retry> retries) {
-    return failure instanceof NotAppliedException notApplied && !retries.isEmpty()
-        ? notApplied.withRetries(retries)
-        : failure;
   }
 
   /** Returns the exception for an {@code OUT_OF_BOUNDS} or {@code MEMORY_FULL} outcome. */

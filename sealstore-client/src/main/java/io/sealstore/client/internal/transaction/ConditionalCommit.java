@@ -27,6 +27,7 @@ import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ final class ConditionalCommit implements Commit.Listener {
   private final List<Retry> retries = new ArrayList<>();
   private Retry.Cause lastCause = Retry.Cause.CONFLICT;
   private long lastCauseHash;
+  private ReadTime lastTime = ReadTime.NONE;
 
   /** Whether the preconditions are the reads of an attempt that the caller can run again. */
   private boolean isAttempt;
@@ -164,6 +166,7 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
+    lastTime = reply.time();
     isFixedIdDecided = fixedId != null && reply.isFromLog();
     if (outcome.isCommitOfOtherRequest()) {
       contender.finishAttempt(reply);
@@ -239,7 +242,7 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   private void reportFailure(RuntimeException failure) {
-    result.completeExceptionally(Commit.addRetries(failure, retries));
+    result.completeExceptionally(Failures.addRetries(failure, retries));
   }
 
   /**
@@ -369,7 +372,7 @@ final class ConditionalCommit implements Commit.Listener {
 
   private void awaitTurn(Runnable onTurn) {
     contender.awaitTurn(
-        Condition.createReadSet(conditions),
+        lastTime.bindReads(Condition.createReadSet(conditions), contender.getReservationId()),
         writes,
         0,
         findContendedKey(),

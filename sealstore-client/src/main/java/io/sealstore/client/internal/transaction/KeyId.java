@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 
 /**
  * Names all calls of one request, in every process (rule 9). Its text form has a version, the
@@ -20,9 +19,11 @@ import java.util.regex.Pattern;
  * @param logId the log of the request's first call
  */
 record KeyId(RequestKey key, OptionalLong fingerprint, long logId) {
+  static final String NEW_CLUSTER_DETAIL =
+      "the cluster was created anew, and a restore may still bring the idempotency key";
+
   private static final byte VERSION = 3;
   private static final int FIXED_BYTES = 2 + 5 * Long.BYTES + Integer.BYTES;
-  private static final Pattern SYNTAX = Pattern.compile("03[0-9a-f]{" + 2 * FIXED_BYTES + ",}");
 
   /** Returns the id of a call that is no repeat, or whose key has a deadline. */
   static KeyId ofKey(IdempotencyKey key, long logId) {
@@ -35,12 +36,8 @@ record KeyId(RequestKey key, OptionalLong fingerprint, long logId) {
     return new KeyId(requestKey, key.fingerprint(), logId);
   }
 
-  static boolean isKeyId(String text) {
-    return text.length() % 2 == 0 && SYNTAX.matcher(text).matches();
-  }
-
   static KeyId parseId(String text) {
-    if (isKeyId(text)) {
+    if (PrintableIds.isKeyId(text)) {
       ByteBuffer buffer = ByteBuffer.wrap(HexFormat.of().parseHex(text)).position(1);
       if (buffer.getInt(buffer.capacity() - Integer.BYTES)
           == PrintableIds.computeChecksum(buffer)) {
@@ -60,6 +57,14 @@ record KeyId(RequestKey key, OptionalLong fingerprint, long logId) {
         "keyId=\"" + text + "\" has a wrong syntax, version or checksum");
   }
 
+  String describeEnd() {
+    return "idempotencyKey=%s %s %s; the request can no longer apply, so read its records"
+        .formatted(
+            key.name(),
+            key.hasLifetime() ? "may have expired since" : "has passed its deadline of",
+            Instant.ofEpochMilli(key.deadlineMillis()));
+  }
+
   String formatId() {
     byte[] name = key.name().getBytes(UTF_8);
     ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES + name.length).put(VERSION).put(name);
@@ -75,8 +80,8 @@ record KeyId(RequestKey key, OptionalLong fingerprint, long logId) {
   }
 
   /** Returns whether the cluster was created anew, so that a restore may still bring the key. */
-  boolean mayAwaitRestore(Session session) {
-    return LogIds.areConflicting(logId, session.environment.getLogId())
-        && session.getKnownPosition() < Layout.MIN_RESTORED_POSITION;
+  boolean mayAwaitRestore(long currentLogId, long knownPosition) {
+    return LogIds.areConflicting(logId, currentLogId)
+        && knownPosition < Layout.MIN_RESTORED_POSITION;
   }
 }

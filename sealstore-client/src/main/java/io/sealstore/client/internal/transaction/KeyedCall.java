@@ -18,7 +18,6 @@ import io.sealstore.protocol.transaction.IdempotencyRecord.RefusalCause;
 import io.sealstore.protocol.transaction.RequestKey;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +28,8 @@ import org.jspecify.annotations.Nullable;
  * The steps of one call that concern its idempotency key (rule 9). The call's commit reads and
  * writes the key's record. A call that commits nothing closes the key before it answers.
  */
-final class KeyedCall<T extends @Nullable Object> {
-  static final String NEW_CLUSTER_DETAIL =
-      "the cluster was created anew, and a restore may still bring the idempotency key";
-
-  final Session session;
+final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T> {
+  private final Session session;
   private final TransactionOptions options;
   final IdempotencyKey key;
   final KeyId keyId;
@@ -76,14 +72,6 @@ final class KeyedCall<T extends @Nullable Object> {
     }
   }
 
-  static String describeEnd(RequestKey key) {
-    return "idempotencyKey=%s %s %s; the request can no longer apply, so read its records"
-        .formatted(
-            key.name(),
-            key.hasLifetime() ? "may have expired since" : "has passed its deadline of",
-            Instant.ofEpochMilli(key.deadlineMillis()));
-  }
-
   /**
    * Runs {@code start} on the environment's thread, unless the client's earlier calls decide this
    * one. Returns the caller's form of {@code confirmedResult}, which depends on the call's result.
@@ -96,7 +84,7 @@ final class KeyedCall<T extends @Nullable Object> {
     session.dispatcher.dispatchTask(
         () -> {
           if (key.tracksRepeats() && !keyId.key().hasDeadline()) {
-            trackedCall = new TrackedCall<>(this, callerResult);
+            trackedCall = new TrackedCall<>(session, key, this, callerResult);
             trackedCall.resolveEarlierCalls(start, onDuplicate);
           } else {
             start.run();
@@ -167,7 +155,7 @@ final class KeyedCall<T extends @Nullable Object> {
   /** Ends a call whose last record was aborted because the request had ended. */
   void handlePastDeadline() {
     if (trackedCall == null) {
-      reportUnknownOutcome(formatKeyId(), describeEnd(keyId.key()), /* isForgotten= */ true);
+      reportUnknownOutcome(formatKeyId(), keyId.describeEnd(), /* isForgotten= */ true);
     } else {
       trackedCall.finishAfterLimit(result::complete);
     }
@@ -232,7 +220,8 @@ final class KeyedCall<T extends @Nullable Object> {
         onFailure);
   }
 
-  void sendClosure(
+  @Override
+  public void sendClosure(
       @Nullable IdempotencyRecord refusal,
       Consumer<CloseKeyReply> onDecision,
       Consumer<NotAppliedException> onFailure) {
@@ -247,8 +236,8 @@ final class KeyedCall<T extends @Nullable Object> {
             onFailure));
   }
 
-  /** Ends the call with the outcome in {@code record}. */
-  void completeRepeat(VersionedValue record, Consumer<TransactionResult<T>> onDuplicate) {
+  @Override
+  public void completeRepeat(VersionedValue record, Consumer<TransactionResult<T>> onDuplicate) {
     IdempotencyRecord outcome;
     try {
       outcome = IdempotencyRecord.decodeValue(record.value());
@@ -283,12 +272,13 @@ final class KeyedCall<T extends @Nullable Object> {
     }
   }
 
-  void reportUnknownOutcome(String transactionId, String detail, boolean isForgotten) {
+  @Override
+  public void reportUnknownOutcome(String transactionId, String detail, boolean isForgotten) {
     result.completeExceptionally(new OutcomeUnknownException(transactionId, detail, isForgotten));
   }
 
-  /** Returns the options of a further request that must end with this call. */
-  TransactionOptions createRemainingOptions() {
+  @Override
+  public TransactionOptions createRemainingOptions() {
     long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
     return options.withTimeout(Duration.ofNanos(remainingNanos));
   }
@@ -298,7 +288,7 @@ final class KeyedCall<T extends @Nullable Object> {
   }
 
   private void reportFailure(RuntimeException failure) {
-    result.completeExceptionally(Commit.addRetries(failure, retries));
+    result.completeExceptionally(Failures.addRetries(failure, retries));
   }
 
   /** Returns null if {@code failure} says nothing about the request, as a lack of capacity. */
@@ -320,7 +310,7 @@ final class KeyedCall<T extends @Nullable Object> {
 
   /** Any thread may call this. */
   private boolean reportResult(@Nullable TransactionResult<T> value, @Nullable Throwable error) {
-    Throwable failure = TransactionRunner.unwrapError(error);
+    Throwable failure = Failures.unwrapError(error);
     TrackedCall<T> call = trackedCall;
     if (call != null) {
       boolean isAbandoned = isAbandoned();
@@ -336,7 +326,7 @@ final class KeyedCall<T extends @Nullable Object> {
   /** With a deadline, a failure that holds only for this call leaves the outcome unknown. */
   private Throwable addKeyId(Throwable failure) {
     if (failure instanceof OutcomeUnknownException unknown
-        && !KeyId.isKeyId(unknown.getTransactionId())) {
+        && !PrintableIds.isKeyId(unknown.getTransactionId())) {
       String joinedId = PrintableIds.joinIds(List.of(unknown.getTransactionId(), formatKeyId()));
       return new OutcomeUnknownException(joinedId, unknown.getDetail());
     } else if (failure instanceof NotAppliedException refusal

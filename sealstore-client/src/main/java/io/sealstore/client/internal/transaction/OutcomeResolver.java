@@ -35,7 +35,7 @@ final class OutcomeResolver {
     this.transactionId = transactionId;
     this.deadlineNanos = session.computeDeadlineNanos(options);
     for (String part : PrintableIds.splitId(transactionId)) {
-      if (keyId == null && KeyId.isKeyId(part)) {
+      if (keyId == null && PrintableIds.isKeyId(part)) {
         keyId = KeyId.parseId(part);
       } else {
         lookups.add(new OutcomeLookup(session, options, part));
@@ -102,9 +102,9 @@ final class OutcomeResolver {
         result.completeExceptionally(e);
       }
     } else if (reply.status() == Status.FORGOTTEN) {
-      reportUnknownOutcome(KeyedCall.describeEnd(id.key()), /* isForgotten= */ true);
-    } else if (id.mayAwaitRestore(session)) {
-      reportUnknownOutcome(KeyedCall.NEW_CLUSTER_DETAIL, /* isForgotten= */ true);
+      reportUnknownOutcome(id.describeEnd(), /* isForgotten= */ true);
+    } else if (id.mayAwaitRestore(session.environment.getLogId(), session.getKnownPosition())) {
+      reportUnknownOutcome(KeyId.NEW_CLUSTER_DETAIL, /* isForgotten= */ true);
     } else {
       result.complete(Optional.empty());
     }

@@ -27,6 +27,8 @@ public final class PrintableIds {
       Pattern.compile(
           "01[0-9a-f]{" + (2 * VERSION_1_BYTES - 2) + "}|02[0-9a-f]{" + (2 * SIZE_BYTES - 2) + "}");
 
+  private static final Pattern KEY_ID_SYNTAX = Pattern.compile("03[0-9a-f]{92,}");
+
   /** The cancellation of a record, and the only log in which it may be appended. */
   record ParsedId(TransactionRecord cancellation, long logId) {
     /** Returns this single-use id for one request. The caller's form has the fingerprint 0. */
@@ -62,12 +64,16 @@ public final class PrintableIds {
 
   /** Returns the parts of {@code transactionId} that name a record, and not a key. */
   public static List<String> listRecordIds(String transactionId) {
-    return splitId(transactionId).stream().filter(id -> !KeyId.isKeyId(id)).toList();
+    return splitId(transactionId).stream().filter(id -> !isKeyId(id)).toList();
   }
 
   /** Returns the cancellation of the record with {@code transactionId}. */
   public static TransactionRecord parseCancellation(String transactionId) {
     return parseId(transactionId).cancellation();
+  }
+
+  static boolean isKeyId(String text) {
+    return text.length() % 2 == 0 && KEY_ID_SYNTAX.matcher(text).matches();
   }
 
   static ParsedId parseId(String transactionId) {

@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.TransactionResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,8 +47,7 @@ final class RequestHistories {
 
   /** Keeps the history of a call that has ended only if a repeat may follow. */
   void releaseHistory(RequestHistory history) {
-    sizeBytes += history.getSizeBytes() - history.countedBytes;
-    history.countedBytes = history.getSizeBytes();
+    sizeBytes += history.updateSizeBytes(/* isRemoved= */ false);
     historiesByName.computeIfPresent(
         new Name(history.sessionId, history.key.name()),
         (name, histories) ->
@@ -66,8 +66,8 @@ final class RequestHistories {
     historiesByName.forEach((name, histories) -> {
       if (name.sessionId() == sessionId && isDeleted.test(name.keyName())) {
         for (RequestHistory history : histories) {
-          if (history.appliedResult != null
-              && history.appliedResult.position().value() <= through.value()) {
+          TransactionResult<?> result = history.getAppliedResult();
+          if (result != null && result.position().value() <= through.value()) {
             history.recordDeletion(nowNanos);
           }
         }
@@ -79,8 +79,8 @@ final class RequestHistories {
   private boolean removeIdleHistories(
       List<RequestHistory> histories, Predicate<RequestHistory> filter) {
     histories.removeIf(history -> {
-      boolean isRemoved = history.runningCount == 0 && filter.test(history);
-      sizeBytes -= isRemoved ? history.countedBytes : 0;
+      boolean isRemoved = history.isIdle() && filter.test(history);
+      sizeBytes += history.updateSizeBytes(isRemoved);
       return isRemoved;
     });
     return histories.isEmpty();

@@ -1,13 +1,12 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
-import io.sealstore.client.OutcomeUnknownException;
-import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * key may have expired.
  */
 final class RequestHistory {
-  private record UnknownCommit(String transactionId, byte @Nullable [] storedResult) {}
+  record UnknownCommit(String transactionId, byte @Nullable [] storedResult) {}
 
   private static final int OVERHEAD_BYTES = 400;
 
@@ -29,16 +28,16 @@ final class RequestHistory {
   private boolean hasUnknownReport;
   private boolean isAnswered;
 
-  int runningCount;
+  private int runningCount;
 
   /** Null until the first record is sent. */
-  @Nullable KeyId keyId;
+  private @Nullable KeyId keyId;
 
   /** The result of the request, if it is known to have applied. */
-  @Nullable TransactionResult<?> appliedResult;
+  private @Nullable TransactionResult<?> appliedResult;
 
-  /** The size that {@link RequestHistories} has counted. */
-  long countedBytes;
+  /** The size that {@link #updateSizeBytes} has last computed. */
+  private long countedBytes;
 
   RequestHistory(IdempotencyKey key, long sessionId, long startNanos) {
     this.key = key;
@@ -65,34 +64,50 @@ final class RequestHistory {
     commitBytes += transactionId.length() + (storedResult == null ? 0L : storedResult.length);
   }
 
-  List<String> listCommitIds() {
-    return commits.stream().map(UnknownCommit::transactionId).toList();
+  List<UnknownCommit> listCommits() {
+    return List.copyOf(commits);
   }
 
-  /** Cancels the unknown commits or learns their result. It fails if one can still apply. */
-  CompletableFuture<?> resolveCommits(Session session, TransactionOptions options) {
-    return CompletableFuture.allOf(
-        List.copyOf(commits).stream()
-            .map(commit -> resolveCommit(session, options, commit))
-            .toArray(CompletableFuture<?>[]::new));
+  /** {@code position} is empty if {@code commit} has not applied, or is forgotten. */
+  void recordLookup(UnknownCommit commit, Optional<Position> position) {
+    if (position.isPresent() && commits.contains(commit)) {
+      appliedResult =
+          new TransactionResult<@Nullable Void>(
+              Kind.DUPLICATE, null, position.get(), List.of(), commit.storedResult());
+    } else {
+      commits.remove(commit);
+    }
   }
 
-  private CompletableFuture<?> resolveCommit(
-      Session session, TransactionOptions options, UnknownCommit commit) {
-    return new OutcomeLookup(session, options, commit.transactionId())
-        .startLookup()
-        .handle((position, failure) -> {
-          if (failure instanceof OutcomeUnknownException unknown && !unknown.isForgotten()) {
-            throw unknown;
-          } else if (failure == null && position.isPresent() && commits.contains(commit)) {
-            appliedResult =
-                new TransactionResult<@Nullable Void>(
-                    Kind.DUPLICATE, null, position.get(), List.of(), commit.storedResult());
-          } else {
-            commits.remove(commit);
-          }
-          return null;
-        });
+  /** Keeps the id with the earlier limit. */
+  void limitRepeats(KeyId id) {
+    if (keyId == null
+        || (id.logId() == keyId.logId()
+            && id.key().deadlineMillis() < keyId.key().deadlineMillis())) {
+      keyId = id;
+    }
+  }
+
+  @Nullable KeyId getKeyId() {
+    return keyId;
+  }
+
+  @Nullable TransactionResult<?> getAppliedResult() {
+    return appliedResult;
+  }
+
+  boolean isIdle() {
+    return runningCount == 0;
+  }
+
+  void recordStart() {
+    runningCount++;
+  }
+
+  /** {@code result} is null unless the call has found that the request has applied. */
+  void recordEnd(@Nullable TransactionResult<?> result) {
+    runningCount--;
+    appliedResult = result == null ? appliedResult : result;
   }
 
   void recordUnknownReport(long nowNanos, boolean isForgotten) {
@@ -125,12 +140,14 @@ final class RequestHistory {
     appliedResult = null;
   }
 
-  long getSizeBytes() {
-    return OVERHEAD_BYTES
-        + key.name().length()
-        + commitBytes
-        + (appliedResult == null
+  /** Returns by how much the size has grown since the last call. A removed history has none. */
+  long updateSizeBytes(boolean isRemoved) {
+    long oldBytes = countedBytes;
+    int resultBytes =
+        appliedResult == null
             ? 0
-            : appliedResult.storedResult().map(result -> result.length).orElse(0));
+            : appliedResult.storedResult().map(result -> result.length).orElse(0);
+    countedBytes = isRemoved ? 0 : commitBytes + OVERHEAD_BYTES + key.name().length() + resultBytes;
+    return countedBytes - oldBytes;
   }
 }

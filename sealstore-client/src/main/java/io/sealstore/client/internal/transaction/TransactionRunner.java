@@ -28,7 +28,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +161,7 @@ final class TransactionRunner<T extends @Nullable Object>
     } else if (keyedCall != null) {
       keyedCall.failCall(failure, attempt.writes);
     } else {
-      result.completeExceptionally(Commit.addRetries(failure, retries));
+      result.completeExceptionally(Failures.addRetries(failure, retries));
     }
   }
 
@@ -261,7 +260,8 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private void sealAttempt(@Nullable T value, @Nullable Throwable error) {
     functionValue = value;
-    functionError = unwrapError(error != null ? error : attempt.calls.getUnreportedFailure());
+    functionError =
+        Failures.unwrapError(error != null ? error : attempt.calls.getUnreportedFailure());
     if (functionError == null) {
       try {
         if (keyedCall == null) {
@@ -275,12 +275,6 @@ final class TransactionRunner<T extends @Nullable Object>
     }
     attempt.writes.seal();
     session.dispatcher.dispatchTask(this::awaitIdempotencyLookup, result);
-  }
-
-  static @Nullable Throwable unwrapError(@Nullable Throwable error) {
-    return error instanceof CompletionException && error.getCause() != null
-        ? error.getCause()
-        : error;
   }
 
   private void awaitIdempotencyLookup() {
@@ -298,7 +292,7 @@ final class TransactionRunner<T extends @Nullable Object>
           if (error != null || IdempotencyRecord.isOutcome(record)) {
             // The key may have been deleted since the snapshot, so its read is validated too.
             idempotencyRecord = error == null ? record : null;
-            functionError = unwrapError(error);
+            functionError = Failures.unwrapError(error);
             if (idempotencyRecord != null) {
               attempt.retainRead(requireNonNull(keyedCall).keyId.key().createRecordKey());
             }
@@ -417,7 +411,10 @@ final class TransactionRunner<T extends @Nullable Object>
       handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
       return;
     }
-    Key conflictKey = attempt.reads.findKey(outcome.causeHash());
+    Key conflictKey =
+        outcome.isExpired()
+            ? attempt.reads.getFirstExpiringKey()
+            : attempt.reads.findKey(outcome.causeHash());
     var retry =
         new Retry(
             outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
@@ -454,7 +451,11 @@ final class TransactionRunner<T extends @Nullable Object>
               this::handleFailure));
     } else {
       String detail =
-          "a concurrent transaction wrote the key; attemptCount=" + (retries.size() + 1);
+          (outcome.isExpired()
+                  ? "a record that the transaction read has expired"
+                  : "a concurrent transaction wrote the key")
+              + "; attemptCount="
+              + (retries.size() + 1);
       handleFailure(new NotAppliedException(Reason.CONFLICT, retry.key().orElse(null), detail));
     }
   }
@@ -482,7 +483,10 @@ final class TransactionRunner<T extends @Nullable Object>
           }
         };
     session.dispatcher.submitRequest(
-        new Validation(attempt, new ReadSet(callerHashes, reads.ranges()), listener));
+        new Validation(
+            attempt,
+            new ReadSet(callerHashes, reads.ranges(), reads.optionalValidity()),
+            listener));
   }
 
   private void commitAfterValidation(long snapshot, Outcome outcome) {
