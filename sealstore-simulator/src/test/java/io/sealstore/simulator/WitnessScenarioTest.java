@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
@@ -69,16 +70,22 @@ class WitnessScenarioTest {
   @ValueSource(ints = {0, 20, 50, 100, 200, 400, 800})
   void commitsNothingForWitnessThatArrivesDuringRecovery(int delayMillis) {
     var copies = copyDirectories(_ -> true);
+    AsyncTransaction secondSale = client.beginTransaction(TransactionOptions.DEFAULT);
+    waitForResult(secondSale.get(SEAT));
+    secondSale.put(SEAT, new byte[1]);
     sellSeat(client);
     stopAllNodes(copies);
     cluster.getNodes().stream()
         .filter(node -> !node.hasRole(Role.STORAGE))
         .forEach(SimulatedNode::start);
-    var commit = startSale(client);
+    var commit = secondSale.commit();
     cluster.runFor(Duration.ofMillis(delayMillis));
     cluster.getNodes().forEach(SimulatedNode::start);
 
     assertThatThrownBy(() -> waitForResult(commit)).hasMessageContaining(LOSS_DETAIL);
+    acceptLoss();
+    var read = connectClient("gateway-1").runReadOnly(transaction -> transaction.get(SEAT));
+    assertThat(waitForResult(read).value()).isEmpty();
   }
 
   /** The copies precede the witness's epoch, or the new history reuses its epoch and offset. */
@@ -116,9 +123,7 @@ class WitnessScenarioTest {
     assertThatThrownBy(() -> sellSeat(connectClient("gateway-0")))
         .hasMessageContaining(LOSS_DETAIL);
 
-    Witness witness = cluster.getLayout().history().lostWitness();
-    operator.sendRequest("layout-0", id -> new AcceptLossRequest(id, witness));
-    cluster.pollUntil(() -> !cluster.getLayout().history().hasLoss());
+    acceptLoss();
 
     cluster.putRecords("later", 10);
     assertThatThrownBy(() -> sellSeat(client)).hasMessageContaining("create a new client");
@@ -222,6 +227,12 @@ class WitnessScenarioTest {
     assertThat(status.problems().getFirst().cause()).contains("Acknowledged commits are lost");
     assertThat(status.problems().getFirst().remedy()).contains("original disks", "accept-loss");
     assertThat(cluster.getNode("layout-0").getMetric("cluster_commits_lost")).isOne();
+  }
+
+  private void acceptLoss() {
+    Witness witness = cluster.getLayout().history().lostWitness();
+    operator.sendRequest("layout-0", id -> new AcceptLossRequest(id, witness));
+    cluster.pollUntil(() -> !cluster.getLayout().history().hasLoss());
   }
 
   private void assertServes(AsyncSealstoreClient seller) {

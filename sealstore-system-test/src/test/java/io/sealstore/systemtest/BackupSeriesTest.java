@@ -517,7 +517,7 @@ class BackupSeriesTest {
             manifest.initialBytes(),
             manifest.witness(),
             manifest.endsInRestore());
-    var envelope = new Envelope<>(BackupManifest.class, 3, new DiskOwner("", "backup"));
+    var envelope = new Envelope<>(BackupManifest.class, 4, new DiskOwner("", "backup"));
     DurableFiles.replaceFile(generation.resolve("manifest"), envelope.encode(changedManifest));
   }
 
