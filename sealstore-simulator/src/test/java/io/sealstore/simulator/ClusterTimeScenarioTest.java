@@ -10,6 +10,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Stage;
@@ -98,6 +99,41 @@ class ClusterTimeScenarioTest {
     cluster.waitForResult(commit);
 
     assertCurrentCommitTimes();
+  }
+
+  /** If both of its clocks have stopped, the gateway cannot notice the suspension. */
+  @Test
+  void keepsTimeToLiveThatPrecedesFirstRoundAfterSuspension() {
+    commitBeforeFirstRoundAfterSuspension(
+        OUTAGE.negated(), writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE));
+
+    assertExpiresOnTime();
+  }
+
+  @Test
+  void writesCurrentTimeForCommitThatPrecedesFirstRoundAfterSuspension() {
+    commitBeforeFirstRoundAfterSuspension(Duration.ZERO, writes -> writes.put(HOLD, new byte[1]));
+
+    assertCurrentCommitTimes();
+  }
+
+  /** The request is held, so that the client needs no barrier for its origin position. */
+  private void commitBeforeFirstRoundAfterSuspension(
+      Duration wallClockError, Consumer<WriteOperations> writer) {
+    startCluster(/* spareCount= */ 0);
+    SimulatedProcess gateway = getProcess("gateway-0");
+    MessageRule requests = cluster.holdMessages(CommitRequest.class);
+    var commit = startCommit(writer);
+    cluster.runFor(Duration.ofMillis(50));
+    gateway.suspend();
+    cluster.runFor(OUTAGE);
+    setClockError("gateway-0", wallClockError);
+    MessageRule replies = cluster.holdMessages(Confirm.class);
+    gateway.resume();
+    requests.releaseMessages();
+    cluster.runFor(Duration.ofMillis(50));
+    replies.releaseMessages();
+    cluster.waitForResult(commit);
   }
 
   @Test

@@ -82,6 +82,29 @@ class ExpiryAfterFullDisksScenarioTest {
   }
 
   @Test
+  void commitsNothingOnUntrackedReadDuringFullDisks() {
+    commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
+    cluster.runFor(Duration.ofSeconds(5));
+    var delay = new CompletableFuture<Boolean>();
+    var purchase =
+        client.runTransaction(transaction ->
+            transaction
+                .getSnapshotView()
+                .get(HOLD)
+                .thenAcceptBoth(
+                    delay, (hold, _) -> hold.ifPresent(_ -> transaction.put(TICKET, new byte[1]))));
+    cluster.runFor(Duration.ofMillis(500));
+
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
+    cluster.runFor(Duration.ofSeconds(2));
+    delay.complete(true);
+
+    assertThat(cluster.waitForResult(purchase).retries()).hasSize(1);
+    assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
+  }
+
+  @Test
   void neitherCommitsNorRefusesResubmittedPurchaseOnOverdueHold() {
     MessageRule ticks = recoverDisksWithOverdueHold();
     long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
