@@ -52,6 +52,13 @@ class RequestHistory:
     def record_unknown_report(self, is_forgotten: bool) -> None:
         self.has_unknown_report, self.is_answered, self.report_time = True, is_forgotten, time.monotonic()
 
+    def record_refusal(self) -> None:
+        """A repeat has been told that the request has not applied."""
+        with HISTORY_LOCK:
+            if not self.stored_results_by_unknown_id:
+                self.is_answered = True
+                self.has_unknown_report &= self.applied_result is not None or self.running_count > 1
+
 
 class RequestHistories:
     """The histories of one client's running calls, and of those that have left a caller without the outcome."""
@@ -128,14 +135,17 @@ class LifetimeCall(Call):
                 raise
             joined_id = ID_SEPARATOR.join([*history.stored_results_by_unknown_id.copy(), history.key_id])
             raise create_unknown_error(joined_id, error) from error
+        except NotAppliedError:
+            if is_repeat:
+                history.record_refusal()
+            raise
         with HISTORY_LOCK:
             if isinstance(outcome, Result) and outcome.position is not None:
                 history.applied_result = Result(outcome.position, True, outcome.stored_result, None)
                 history.stored_results_by_unknown_id.clear()
                 history.is_answered = True
-            elif is_repeat and not history.stored_results_by_unknown_id:
-                history.is_answered = True
-                history.has_unknown_report &= history.applied_result is not None or history.running_count > 1
+            elif is_repeat:
+                history.record_refusal()
         return outcome
 
     def _fetch_transaction_id(self) -> str:

@@ -166,6 +166,15 @@ class ExpiredKeyTest(PaymentCase):
         self.assertTrue(self.pay_with_unknown_outcome(client).is_forgotten)
         self.assertEqual(self.client.get_counter(self.counter), 160)
 
+    def test_commits_new_request_long_after_refused_repeat(self):
+        self.key = IdempotencyKey(self.partition, lifetime=5 * SHORT_LIFETIME)
+        client = self.connect_with_faults([lambda _: None, deny_request])
+        self.pay_with_unknown_outcome(client)
+        with self.assertRaisesRegex(NotAppliedError, "out_of_bounds"):
+            client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 7, maximum=6), idempotency_key=self.key)
+        self.wait_for_expiry(self.key.lifetime)
+        self.assertFalse(self.add_payment(client).is_duplicate)
+
     def test_commits_no_repeat_after_lifetime_but_later_request(self):
         client = self.connect_with_faults([lambda _: None, deny_request])
         self.pay_with_unknown_outcome(client)
