@@ -18,3 +18,5 @@ A timeout would bring the loss back whenever the other former member is late. A 
 **Cost.** During such an upgrade, a replica with an old or foreign disk and the former member wait for each other, until the replica gets an empty directory.
 
 **Tests.** `UpgradeDuringRepairScenarioTest`. `keepsRecordsIfReplacedReplicaStartsWithFormerDisk` and the search `admission-limit-unrepaired-replicas` are expected to fail.
+
+**Since 0.4.0,** [the offline adoption](decisions/offline-adoption.md) replaces this handling of directories without a log id.

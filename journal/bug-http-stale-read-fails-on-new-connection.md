@@ -13,3 +13,5 @@ so the same reads would then be answered from a former cluster. With its layout 
 Or a gateway could accept a round of its layout servers in place of a new client's barrier, as it does after a pause. That changes rule 15, and helps only while those servers work.
 
 **Test.** `HttpStaleReadTest.answersNewConnectionsDuringOutage` is expected to fail.
+
+**Fixed in 0.4.0.** A thread starts with the log id on which the other threads agree. One whose first request began before any thread had an id still needs its own barrier.

@@ -11,3 +11,5 @@ Accepting the first therefore accepts the second, which skips changes without an
 A fix needs a log id in `openChangeFeed`, or unique positions, for which [an attempt failed](bug-core-open-feed-continues-in-new-log.md).
 
 **Tests.** `ChangeFeedPrefetchTest.startsAtOtherClientsPositionOfNewLogThatClientHasNotNoticed` is expected to fail. `startsOnlyAtPositionZeroInClusterThatWasCreatedAnewSinceOpening` demands the opposite for the same position.
+
+**Since 0.4.0,** `openChangeFeed` takes the log id of the position, and then accepts it. A bare position is refused as before.

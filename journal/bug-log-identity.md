@@ -63,3 +63,5 @@ that disk, so a disk that hangs at the start also delays the node's other roles.
 
 **Tests.** `FormerLogScenarioTest`, `FormerLogClientScenarioTest`, `UpgradeScenarioTest` and `identity_model.pml`. A tenth of the simulator's random runs start after a former log, whose disks and paused processes return.
 `ReleasedFormatTest` opens directories without an id.
+
+**Since 0.4.0,** [the offline adoption](decisions/offline-adoption.md) replaces this handling of directories without a log id.

@@ -10,3 +10,5 @@ The restore tool's clock was 8 s ahead. Correct clocks would have needed about 4
 **No fix was attempted,** because it was found just before the release. The earlier fix stays: its bug deleted generations, whereas this refusal deletes nothing, and a new directory works.
 
 **Test.** `LogEndTest.acceptsRestoredLegacyLogThatGrewAfterItsBackup` is expected to fail.
+
+**Since 0.4.0,** [the offline adoption](decisions/offline-adoption.md) replaces this handling of directories without a log id.

@@ -10,3 +10,5 @@
 Offsets alone do not distinguish such a restore from growth, so a lower threshold would widen [own-backup-refused-after-legacy-restore](bug-own-backup-refused-after-legacy-restore.md).
 
 **Test.** `LogEndTest.detectsLegacyRestoreBeforeEndOfBackup` is expected to fail.
+
+**Since 0.4.0,** [the offline adoption](decisions/offline-adoption.md) replaces this handling of directories without a log id.

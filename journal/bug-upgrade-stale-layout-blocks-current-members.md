@@ -24,3 +24,5 @@ those spares. Stop all nodes, and give the stale ones empty directories. Startin
 `admitsCurrentServersAfterStaleOnesThatShareNoReplica` is expected to fail, and `servesAfterStaleServersOfFullGroupAreEmptied` tests the remedy.
 
 **Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup`, `admitsCurrentServersAfterStaleOnesOfFullGroup` and `ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup`.
+
+**Since 0.4.0,** [the offline adoption](decisions/offline-adoption.md) replaces this handling of directories without a log id.

@@ -20,3 +20,5 @@ Deleting `storage.state` before the admission: after a transient error, that wou
 **What remains.** A replica whose last 16 entries hold no commit has no proof, unless it is a layout server too. A former log's disk can have the same entries. The cluster waits for it until it is stopped and declared lost, and `status` names it.
 
 **Tests.** `UpgradeScenarioTest.servesDespiteUnreadableStateFileAtFirstStart` and `UnreadableUpgradeScenarioTest`, in which `servesDespiteUnreadableStateOfReplicaWithoutRecords` is expected to fail.
+
+**Since 0.4.0,** [the offline adoption](decisions/offline-adoption.md) replaces this handling of directories without a log id.

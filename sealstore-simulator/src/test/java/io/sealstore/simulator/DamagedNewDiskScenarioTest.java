@@ -1,5 +1,7 @@
 package io.sealstore.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,5 +28,6 @@ class DamagedNewDiskScenarioTest extends UpgradeScenario {
     cluster.waitForBootstrapReply(BootstrapReply.State.BOOTSTRAPPED);
     cluster.putRecords(TABLE, RECORD_COUNT);
     checkRecords(cluster);
+    assertThat(simulation.getPathCounts()).doesNotContainKey("node_replaced_failed_devices");
   }
 }

@@ -199,6 +199,7 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     startFormerNodes();
 
     assertThat(formerDirectories.keySet()).noneMatch(UpgradeScenario::hasOpenedDisk);
+    assertThat(cluster.getNode("storage-0").getDirectory().listFiles()).doesNotContain("owner");
     emptyFormerDirectories();
     checkRecords(cluster);
   }

@@ -107,10 +107,13 @@ abstract class UpgradeScenario {
         .forEach(name -> directory.removeFile(name::equals));
   }
 
+  /** Only the first log file has entries. A second unreadable one would show a failed device. */
   static void makeEntriesUnreadable(SimulatedDirectory directory) {
-    directory.listFiles().stream()
-        .filter(name -> name.endsWith(".log"))
-        .forEach(directory::makeFileUnreadable);
+    directory.makeFileUnreadable(
+        directory.listFiles().stream()
+            .filter(name -> name.endsWith(".log"))
+            .findFirst()
+            .orElseThrow());
   }
 
   static boolean hasOpenedDisk(SimulatedNode node) {
