@@ -49,6 +49,9 @@ So witnesses carry a count of acceptances instead.
 
 A client that saw lost commits stays refused after the acceptance. Its snapshots and cached writes belong to the other history, and the new one reuses their positions.
 
+A witness can arrive before the recovery has decided, when nothing is missing yet, and its commit would then wait in the gateway and apply afterwards. So a gateway serves
+nothing before its first barrier. That rule's mutant survived two versions of the test, whose commits first needed a read. Only a commit with a fixed id is sent at once.
+
 ## What remains
 
 - The recovery has decided a layout that ends the log early, and a decided layout is never undone. So original disks help only together with those of the layout servers.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
-import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
@@ -70,15 +69,19 @@ class WitnessScenarioTest {
   @ValueSource(ints = {0, 20, 50, 100, 200, 400, 800})
   void commitsNothingForWitnessThatArrivesDuringRecovery(int delayMillis) {
     var copies = copyDirectories(_ -> true);
-    AsyncTransaction secondSale = client.beginTransaction(TransactionOptions.DEFAULT);
-    waitForResult(secondSale.get(SEAT));
-    secondSale.put(SEAT, new byte[1]);
+    // With its id, the commit needs no earlier request.
+    String transactionId = waitForResult(client.createTransactionId(TransactionOptions.DEFAULT));
     sellSeat(client);
     stopAllNodes(copies);
     cluster.getNodes().stream()
         .filter(node -> !node.hasRole(Role.STORAGE))
         .forEach(SimulatedNode::start);
-    var commit = secondSale.commit();
+    var commit =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            transactionId,
+            List.of(),
+            writes -> writes.put(SEAT, new byte[1]));
     cluster.runFor(Duration.ofMillis(delayMillis));
     cluster.getNodes().forEach(SimulatedNode::start);
 
