@@ -54,3 +54,6 @@ cluster would need a second distribution of the file, and a former host returns 
 
 Local clusters of 0.1.0 and 0.2.0 ran `onsale`, and were killed. One run each: the command took 3.7 and 3.8 s for 585 MB of files in seven directories, and the reports had 0.6 and 0.9 MB.
 `log verify` then found no difference in 23,000 and 35,000 offsets.
+
+The package `server.identity` shrank from 1,310 to 773 lines, and 251 lines of its storage helpers are gone. The command and its comparison have 815 lines, so the total is about the same.
+A review had estimated 1,000 fewer, without an exchange between hosts and without most of `LogGuard`.
