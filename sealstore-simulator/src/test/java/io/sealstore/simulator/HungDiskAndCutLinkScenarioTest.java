@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.protocol.message.LayoutMessage.Accept;
 import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -83,6 +84,12 @@ class HungDiskAndCutLinkScenarioTest {
                     && !sent.receiverId().equals("storage-2")
                     && write.epoch() == epoch);
     cluster.waitUntil(() -> !writes.getHeldMessages().isEmpty(), RECOVERY_TIMEOUT);
+    // If the two other replicas answered the seal first, the change would copy nothing.
+    cluster
+        .getNetwork()
+        .holdMessages(
+            sent -> sent.message() instanceof Sealed && sent.senderId().equals("storage-1"))
+        .setDelay(Duration.ofMillis(2).toNanos());
     return client;
   }
 
