@@ -26,7 +26,7 @@ public record Validity(
   public Validity {
     if (validUntilMillis <= 0 || deadlineMillis <= 0 || firstCallPosition < 0) {
       throw new IllegalArgumentException(
-          "validUntilMillis=%d, deadlineMillis=%d or firstCallPosition=%d is too low"
+          "validUntilMillis=%s, deadlineMillis=%s or firstCallPosition=%s is too low"
               .formatted(validUntilMillis, deadlineMillis, firstCallPosition));
     }
   }
