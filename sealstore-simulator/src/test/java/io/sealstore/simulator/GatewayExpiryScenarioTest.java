@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.client.AsyncReservation;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.Change;
 import io.sealstore.client.ChangePage;
@@ -102,15 +103,7 @@ class GatewayExpiryScenarioTest {
   @Test
   void endsPinOfReleasedReservation() {
     putHold();
-    var reservation = client.getReservation(/* reservationId= */ 1);
-    cluster.waitForResult(
-        reservation.pollTurn(
-            DEFAULT,
-            List.of(Precondition.ofPresence(HOLD)),
-            List.of(TICKET),
-            List.of(),
-            DELAY,
-            DEFAULT.timeout()));
+    AsyncReservation reservation = pinHold();
     cluster.runFor(DELAY);
     assertThat(hasRecord(HOLD)).isTrue();
 
@@ -118,6 +111,35 @@ class GatewayExpiryScenarioTest {
     cluster.runFor(Duration.ofMillis(100));
 
     assertThat(hasRecord(HOLD)).isFalse();
+  }
+
+  @Test
+  void endsPinOnWhichCommitOfHolderDoesNotDepend() {
+    cluster.waitForResult(
+        pinHold()
+            .commitConditionally(
+                DEFAULT,
+                null,
+                List.of(Precondition.ofAbsence(HOLD)),
+                writes -> writes.put(HOLD, VALUE, TIME_TO_LIVE)));
+
+    cluster.runFor(DELAY);
+
+    assertThat(hasRecord(HOLD)).isFalse();
+  }
+
+  @Test
+  void retriesSlowlyWhilePinOfAnotherKeepsExpiredHold() {
+    putHold();
+    pinHold();
+    cluster.runFor(DELAY);
+
+    var purchase =
+        client.runTransaction(
+            tx -> tx.get(HOLD).thenAccept(hold -> hold.ifPresent(_ -> tx.put(TICKET, VALUE))));
+
+    assertThat(cluster.waitForResult(purchase).retries()).hasSizeBetween(1, 30);
+    assertThat(hasRecord(TICKET)).isFalse();
   }
 
   @ParameterizedTest
@@ -165,5 +187,18 @@ class GatewayExpiryScenarioTest {
   private ChangePage readFeed(Position after) {
     var through = new Position(Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1));
     return cluster.waitForResult(client.readChanges(DEFAULT, after, through, Set.of("hold")));
+  }
+
+  private AsyncReservation pinHold() {
+    var reservation = client.getReservation(/* reservationId= */ 1);
+    cluster.waitForResult(
+        reservation.pollTurn(
+            DEFAULT,
+            List.of(Precondition.ofPresence(HOLD)),
+            List.of(TICKET),
+            List.of(),
+            DELAY,
+            DEFAULT.timeout()));
+    return reservation;
   }
 }

@@ -96,6 +96,7 @@ final class CommitBatcher {
   private final Counter droppedCount;
   private final Counter discardedUploadCount;
   private final Counter uploadRefusalCount;
+  private Consumer<Submission> verdictListener = _ -> {};
   private int unansweredCount;
   private long lastProgressNanos;
 
@@ -149,6 +150,11 @@ final class CommitBatcher {
         });
   }
 
+  /** {@code listener} gets each record that the log has decided. */
+  void setVerdictListener(Consumer<Submission> listener) {
+    verdictListener = listener;
+  }
+
   /** Appends the record of {@code request}, and answers {@code call}. */
   void addCommit(ClientCall call, CommitRequest request) {
     RetryRead retryRead = request.retryRead();
@@ -170,7 +176,7 @@ final class CommitBatcher {
     TransactionRecord record = submission.transaction();
     if (record.dependsOnTime() || hasTimeToLive(record.mutations())) {
       barrier.requestBarrier(
-          _ -> startCommit(call, submission, handler),
+          _ -> startTimedCommit(call, submission, handler),
           () -> call.sendReply(ReadRouter.BARRIER_TIMEOUT));
     } else {
       startCommit(call, submission, handler);
@@ -193,6 +199,20 @@ final class CommitBatcher {
             Priority.NORMAL,
             Contention.NONE),
         (_, outcome, isFromLog) -> call.sendOutcome(outcome, isFromLog));
+  }
+
+  /**
+   * A record that has read what only the pin of another keeps must abort, as must its retries until
+   * that pin ends. The delay keeps them from flooding the log.
+   */
+  private void startTimedCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
+    TransactionRecord record = submission.transaction();
+    if (readers.hasReachedTime(record.snapshot(), record.reads().getValidUntilMillis())) {
+      environment.schedule(
+          Timing.RETRY_INTERVAL_NANOS, () -> startCommit(call, submission, handler));
+    } else {
+      startCommit(call, submission, handler);
+    }
   }
 
   private static boolean hasTimeToLive(List<Mutation> mutations) {
@@ -397,6 +417,9 @@ final class CommitBatcher {
       Submission copy = commit.submission().toResubmission();
       startUploadOrAppend(commit.call(), copy, commit.handler(), split.uploadCount());
     } else {
+      if (isFromLog) {
+        verdictListener.accept(commit.submission());
+      }
       commit.handler().handleOutcome(commit.submission(), outcome, isFromLog);
     }
   }

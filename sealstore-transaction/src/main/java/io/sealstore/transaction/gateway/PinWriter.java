@@ -8,6 +8,7 @@ import io.sealstore.protocol.transaction.Pin;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Validity;
+import io.sealstore.transaction.format.Submission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -31,6 +32,7 @@ final class PinWriter {
     this.readers = readers;
     this.clock = clock;
     this.batcher = batcher;
+    batcher.setVerdictListener(this::endUnusedPin);
   }
 
   /** Returns whether the last attempt has depended on a pin, or on a record that expires soon. */
@@ -52,7 +54,7 @@ final class PinWriter {
         id -> TransactionRecord.ofPin(id, readers.getNewestSnapshot(), pinId, claimedReads));
   }
 
-  /** Ends the pin of a holder that commits nothing, if it has one. */
+  /** Ends the pin of a holder whose turn is over, if it has one. */
   void endPin(long pinId) {
     ClientCall call = callsByPinId.remove(pinId);
     if (call != null) {
@@ -61,6 +63,14 @@ final class PinWriter {
           id ->
               TransactionRecord.ofCancellation(id, readers.getNewestSnapshot())
                   .withReads(ReadSet.EMPTY.withPinId(pinId)));
+    }
+  }
+
+  /** Replay ends only the pin that a record names. */
+  private void endUnusedPin(Submission submission) {
+    if (!callsByPinId.isEmpty()
+        && submission.transaction().reads().validity().pinId() == Validity.NO_PIN) {
+      endPin(submission.contention().reservationId());
     }
   }
 }

@@ -147,6 +147,11 @@ final class ReaderPool {
     return !fullReaders.isEmpty();
   }
 
+  /** Returns whether log time is known to have reached {@code timeMillis} by {@code snapshot}. */
+  boolean hasReachedTime(long snapshot, long timeMillis) {
+    return logTimeSnapshot <= snapshot && logTimeMillis >= timeMillis;
+  }
+
   long getLogTimeMillis() {
     return logTimeMillis;
   }
