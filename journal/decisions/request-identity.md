@@ -37,8 +37,9 @@ Keys with a lifetime stay, with one adapter (`RequestHistory`, `TrackedCall`). I
 
 - "The adapter needs no running calls." A call that commits and returns before an overlapping call ends as unknown leaves a key that expires before the second call's limit.
   So a history counts its running calls, and keeps the earliest limit. It still tracks no callers.
-- "The key id covers every running call." A call whose future the caller had completed retried after the fence, and committed after "not applied". Such a call now sends no further record (`rule9_abandoned_call_retries`).
-- "The adapter takes 350 lines, and the total shrinks by half." See the sizes below.
+- "The key id covers every running call." A call whose future the caller has completed would retry after the fence, and commit after "not applied". Such a call now sends no further record (`rule9_abandoned_call_retries`).
+- "350 lines replace the code for repeats." The adapter has 470 lines instead of 532. With deadlines, stored refusals, key ids and the gateway's part, all classes for keys have 1,338 instead of 876.
+  Dropping keys with a lifetime would remove the adapter and the fence.
 
 ## Evidence
 

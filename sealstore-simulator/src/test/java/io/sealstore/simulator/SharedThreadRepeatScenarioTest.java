@@ -361,8 +361,9 @@ class SharedThreadRepeatScenarioTest {
     replies.releaseMessages();
     assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, repeatId))).isEmpty();
 
+    // The gateway ignores the overtaken copy, so this includes the resend.
     requests.releaseMessages();
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.waitForResult(sellSeat(second)).kind()).isEqualTo(Kind.COMMITTED);
   }

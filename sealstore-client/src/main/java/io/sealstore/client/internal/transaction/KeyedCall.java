@@ -157,7 +157,14 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     if (trackedCall == null) {
       reportUnknownOutcome(formatKeyId(), keyId.describeEnd(), /* isForgotten= */ true);
     } else {
-      trackedCall.finishAfterLimit(result::complete);
+      trackedCall.finishAfterLimit(first ->
+          result.complete(
+              new TransactionResult<T>(
+                  Kind.DUPLICATE,
+                  null,
+                  first.position(),
+                  retries,
+                  first.storedResult().orElse(null))));
     }
   }
 
