@@ -19,8 +19,11 @@ import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 
 /** A key that signs certificates. All keys are ECDSA P-256. */
@@ -80,15 +83,29 @@ public final class CertificateAuthority {
     if (identity.access() == Access.NODE) {
       builder.addExtendedKeyUsageServerAuth();
     }
-    for (String host : hosts) {
-      if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
-        builder.addSanIpAddress(host);
-      } else {
-        builder.addSanDnsName(host);
-      }
-    }
     return formatBundle(
-        buildBundle(() -> addAuthorityKeyId(addSubjectKeyId(builder)).buildIssuedBy(bundle)));
+        buildBundle(() ->
+            addHosts(addAuthorityKeyId(addSubjectKeyId(builder)), hosts).buildIssuedBy(bundle)));
+  }
+
+  /** The builder's own method parses a name as a URI, and fails on one with an underscore. */
+  private static CertificateBuilder addHosts(CertificateBuilder builder, Collection<String> hosts)
+      throws IOException {
+    GeneralName[] names =
+        hosts.stream().map(CertificateAuthority::encodeHost).toArray(GeneralName[]::new);
+    return hosts.isEmpty()
+        ? builder
+        : builder.addExtensionOctetString(
+            Extension.subjectAlternativeName.getId(),
+            /* critical= */ false,
+            new GeneralNames(names).getEncoded());
+  }
+
+  private static GeneralName encodeHost(String host) {
+    byte[] ipAddress = NetUtil.createByteArrayFromIpAddressString(host);
+    return ipAddress == null
+        ? new GeneralName(GeneralName.dNSName, host)
+        : new GeneralName(GeneralName.iPAddress, new DEROctetString(ipAddress));
   }
 
   /** RFC 5280 requires key identifiers, and allows any unique number. */

@@ -35,8 +35,17 @@ class CertificateAuthorityTest {
         .allMatch(certificate -> certificate.getNotBefore().toInstant().equals(Instant.EPOCH));
   }
 
-  private X509Certificate issueCertificate() throws GeneralSecurityException {
-    String text = authority.issueCertificateAndKey(new Identity("node", Access.NODE), List.of());
+  @Test
+  void namesEveryKindOfHost() throws GeneralSecurityException {
+    assertThat(
+            issueCertificate("my_db.1", "192.0.2.1", "fe80::1%br-0").getSubjectAlternativeNames())
+        .containsExactly(
+            List.of(2, "my_db.1"), List.of(7, "192.0.2.1"), List.of(7, "fe80:0:0:0:0:0:0:1"));
+  }
+
+  private X509Certificate issueCertificate(String... hosts) throws GeneralSecurityException {
+    String text =
+        authority.issueCertificateAndKey(new Identity("node", Access.NODE), List.of(hosts));
     return new PemFile(Path.of("node.pem"), text).parseCertificates().getFirst();
   }
 }
