@@ -101,7 +101,7 @@ public final class Benchmark {
             seconds,
             violations.getDescriptions());
     return ReportMerger.mergeMeasurements(
-        options, store.isOneRoundTrip(), exchangeMeasurements(rendezvous, measurement), budgets);
+        options, getForm(), exchangeMeasurements(rendezvous, measurement), budgets);
   }
 
   /** Returns the leader's measurement, and the sum of all others if there are any. */
@@ -129,12 +129,9 @@ public final class Benchmark {
     if (generator.count() > 1) {
       progress.accept("waiting for the other generators");
       rendezvous.joinRun(
-          "%s, oneRoundTrip=%b, generators=%d, %s"
+          "%s, form=%s, generators=%d, %s"
               .formatted(
-                  workload.getClass().getSimpleName(),
-                  store.isOneRoundTrip(),
-                  generator.count(),
-                  options));
+                  workload.getClass().getSimpleName(), getForm(), generator.count(), options));
       distributeRunNumbers(rendezvous);
     }
   }
@@ -254,5 +251,9 @@ public final class Benchmark {
     return drivers.values().stream()
         .map(driver -> driver.copyCommitMillis().get(startMillis, endMillis))
         .toList();
+  }
+
+  private String getForm() {
+    return (store.isOneRoundTrip() ? "one-round-trip" : "interactive") + workload.getFormSuffix();
   }
 }

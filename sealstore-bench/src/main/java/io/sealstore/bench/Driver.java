@@ -169,7 +169,7 @@ public final class Driver {
     return statistics;
   }
 
-  void runAfterBackoff(Runnable task) {
+  public void runAfterBackoff(Runnable task) {
     var _ = eventLoop.schedule(() -> runGuarded(task), BACKOFF_NANOS, NANOSECONDS);
   }
 

@@ -14,7 +14,7 @@ final class ReportMerger {
 
   static BenchReport mergeMeasurements(
       BenchOptions options,
-      boolean isOneRoundTrip,
+      String form,
       List<Measurement> measurements,
       List<LatencyBudget> budgets) {
     Measurement leader = measurements.getFirst();
@@ -37,7 +37,7 @@ final class ReportMerger {
     List<CommitGap> commitGaps = total.commitGaps();
     List<String> violations = total.violations();
     return new BenchReport(
-        isOneRoundTrip ? "one-round-trip" : "interactive",
+        form,
         options.scale(),
         options.clientCount(),
         options.connectionCount(),

@@ -23,6 +23,11 @@ public interface Workload {
     void addAcknowledgements(byte[] acknowledgements);
   }
 
+  /** Returns what the report appends to its {@code form} if this is a variant of the workload. */
+  default String getFormSuffix() {
+    return "";
+  }
+
   /** Loads whatever data is absent. */
   void prepareData(Store store, Consumer<String> progress);
 

@@ -53,6 +53,6 @@ class BenchReportTest {
     List<byte[]> seconds = List.of(statistics.encode(), new Statistics().encode());
     var measurement =
         new Measurement(1000, 0, 0, new Store.Usage(0, 0), List.of(), seconds, List.of());
-    return ReportMerger.mergeMeasurements(OPTIONS, false, List.of(measurement), List.of());
+    return ReportMerger.mergeMeasurements(OPTIONS, "interactive", List.of(measurement), List.of());
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.bench.BenchReport.CommitGap;
+import io.sealstore.bench.onsale.OnsaleForm;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.MemoryStore;
 import io.sealstore.bench.store.Store;
@@ -143,7 +144,7 @@ class GeneratorsTest {
     BenchReport report =
         ReportMerger.mergeMeasurements(
             OPTIONS,
-            false,
+            "interactive",
             List.of(createMeasurement(995, 1, 300), createMeasurement(5, 900, 600)),
             List.of());
     assertThat(report.commitsPerSecond()).isEqualTo(1000);
@@ -161,7 +162,7 @@ class GeneratorsTest {
     BenchReport report =
         ReportMerger.mergeMeasurements(
             OPTIONS,
-            false,
+            "interactive",
             List.of(createMeasurement(1, 1, 250, 640), Measurement.decode(followers.encode())),
             List.of());
     assertThat(report.commitGaps()).containsExactly(new CommitGap(300, 400));
@@ -171,7 +172,7 @@ class GeneratorsTest {
   void reportsCommitGapOfEachThread() {
     BenchReport report =
         ReportMerger.mergeMeasurements(
-            OPTIONS, false, List.of(createMeasurement(2, 1, 300, 600)), List.of());
+            OPTIONS, "interactive", List.of(createMeasurement(2, 1, 300, 600)), List.of());
     assertThat(report.commitGaps()).containsExactly(new CommitGap(600, 400));
     assertThat(report.commitGapsByThread())
         .containsExactly(List.of(new CommitGap(300, 700)), List.of(new CommitGap(0, 600)));
@@ -220,7 +221,7 @@ class GeneratorsTest {
 
   private Future<BenchReport> startGenerator(
       Store target, Generator generator, BenchOptions options) {
-    Workload workload = WorkloadType.ONSALE.createWorkload(options);
+    Workload workload = WorkloadType.ONSALE.createWorkload(options, OnsaleForm.PLAIN);
     return executor.submit(
         new Benchmark(target, workload, options, generator, _ -> {})::runBenchmark);
   }

@@ -3,6 +3,7 @@ package io.sealstore.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.bench.onsale.OnsaleForm;
 import io.sealstore.bench.store.MemoryStore;
 import io.sealstore.bench.store.Store.Result;
 import java.time.Duration;
@@ -118,6 +119,7 @@ class WorkloadAuditTest {
   }
 
   private BenchReport runBenchmark(WorkloadType type) throws InterruptedException {
-    return new Benchmark(store, type.createWorkload(OPTIONS), OPTIONS, _ -> {}).runBenchmark();
+    return new Benchmark(store, type.createWorkload(OPTIONS, OnsaleForm.PLAIN), OPTIONS, _ -> {})
+        .runBenchmark();
   }
 }

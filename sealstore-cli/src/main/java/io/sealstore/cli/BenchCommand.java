@@ -5,6 +5,7 @@ import io.sealstore.bench.BenchReport;
 import io.sealstore.bench.Benchmark;
 import io.sealstore.bench.Generator;
 import io.sealstore.bench.WorkloadType;
+import io.sealstore.bench.onsale.OnsaleForm;
 import io.sealstore.bench.store.SealstoreStore;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ReadMode;
@@ -86,6 +87,16 @@ final class BenchCommand implements Callable<Integer> {
       description = "Of onsale: send the reads as conditions (interactive).")
   boolean isOneRoundTrip;
 
+  @Option(
+      names = "--expiring-holds",
+      description = "Of onsale: holds and their seats expire after 10 s.")
+  boolean hasExpiringHolds;
+
+  @Option(
+      names = "--idempotent-payments",
+      description = "Of onsale: payments have deadline keys, and a tenth are sent twice.")
+  boolean hasIdempotentPayments;
+
   @Option(names = "--preferred-gateway", paramLabel = "ID", description = "Of all connections.")
   @Nullable String preferredGatewayId;
 
@@ -114,6 +125,11 @@ final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--one-round-trip needs the workload onsale, not workload=" + workloadType);
     }
+    var form = OnsaleForm.of(hasExpiringHolds, hasIdempotentPayments);
+    if (!form.equals(OnsaleForm.PLAIN) && (isOneRoundTrip || workloadType != WorkloadType.ONSALE)) {
+      throw new IllegalArgumentException(
+          "--expiring-holds and --idempotent-payments need the workload onsale without --one-round-trip");
+    }
     var options =
         new BenchOptions(
             scale,
@@ -128,7 +144,11 @@ final class BenchCommand implements Callable<Integer> {
     var generator = new Generator(generatorIndex, generatorCount);
     try (var store = new SealstoreStore(clientConfig, threadCount, readMode, isOneRoundTrip)) {
       return new Benchmark(
-              store, workloadType.createWorkload(options), options, generator, System.err::println)
+              store,
+              workloadType.createWorkload(options, form),
+              options,
+              generator,
+              System.err::println)
           .runBenchmark();
     }
   }

@@ -9,6 +9,7 @@ import io.sealstore.bench.Workload;
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,13 +36,15 @@ final class Booker implements Workload.Visitor {
   }
 
   private final Stadium stadium;
+  private final OnsaleForm form;
   private final Driver driver;
   private final Session session;
   private final LongSupplier holdIds;
   private final BookingQueue paidBookings = new BookingQueue(MAX_PAID_BOOKINGS + 1);
   private final List<Expectation> uncertainBookings = new ArrayList<>();
 
-  Booker(Stadium stadium, Session session, LongSupplier holdIds) {
+  Booker(Stadium stadium, OnsaleForm form, Session session, LongSupplier holdIds) {
+    this.form = form;
     this.stadium = stadium;
     this.driver = session.getDriver();
     this.session = session;
@@ -72,6 +75,11 @@ final class Booker implements Workload.Visitor {
     return expectations;
   }
 
+  /** The audit starts once every expiring hold has expired. */
+  private Status getFinalStatus(Status status) {
+    return status == Status.HELD && form.hasExpiringHolds() ? Status.FREE : status;
+  }
+
   /** A hold, a payment, a release or a refund. */
   private final class Transition extends Step {
     private final Booking booking;
@@ -80,6 +88,12 @@ final class Booker implements Workload.Visitor {
     private final boolean isHot;
     private final List<Key> keys;
     private final Listener listener;
+
+    // The hold was written between these two times, which are set only if it expires.
+    private long holdAttemptNanos;
+    private long holdCommitNanos;
+
+    private boolean isLastAttemptLate;
 
     Transition(Booking booking, Status from, Status to, boolean isHot, Listener listener) {
       super(session, isHot ? LatencyClass.HOT : LatencyClass.COLD);
@@ -112,27 +126,75 @@ final class Booker implements Workload.Visitor {
     }
 
     @Override
+    protected void submitOperation(Store.Client client) {
+      if (isIdempotent()) {
+        new IdempotentPayment(booking.holdId(), this, client, driver).startPayment();
+      } else {
+        client.runOperation(this);
+      }
+    }
+
+    @Override
     protected void runAttempt(List<Optional<byte[]>> values, Store.Writes writes) {
+      if (form.hasExpiringHolds() && from == Status.FREE) {
+        holdAttemptNanos = System.nanoTime();
+        changeStatus(
+            booking.fillAbsentSeats(values), new ExpiringWrites(writes, form.holdLifetime()));
+      } else if (!(form.hasExpiringHolds() && from == Status.HELD && checkExpiry(values))) {
+        changeStatus(values, writes);
+      }
+    }
+
+    private void changeStatus(List<Optional<byte[]>> values, Store.Writes writes) {
       if (booking.isInStatus(from, values)) {
         booking.writeStatus(from, to, keys, writes, driver.getRandom());
-      } else if (from != Status.FREE || !belongToOthers(values)) {
+      } else if (!(from == Status.FREE ? belongToOthers(values) : isPaidByOtherCopy(values))) {
         driver.reportViolation(
             "holdId=%x was acknowledged as %s, but its records differ"
                 .formatted(booking.holdId(), from));
       }
     }
 
+    /** Returns whether the hold has expired, and reports a violation if its age says otherwise. */
+    private boolean checkExpiry(List<Optional<byte[]>> values) {
+      boolean isExpired = values.getLast().isEmpty();
+      long nowNanos = System.nanoTime();
+      if (isExpired && nowNanos - holdAttemptNanos < form.holdLifetime().toNanos()) {
+        driver.reportViolation("holdId=%x has expired early".formatted(booking.holdId()));
+      }
+      isLastAttemptLate =
+          nowNanos - holdCommitNanos > form.getMaxHoldAge().toNanos()
+              && booking.isInStatus(Status.HELD, values);
+      return isExpired;
+    }
+
+    private boolean isPaidByOtherCopy(List<Optional<byte[]>> values) {
+      return isIdempotent() && booking.isInStatus(Status.PAID, values);
+    }
+
+    private boolean isIdempotent() {
+      return to == Status.PAID && form.hasIdempotentPayments();
+    }
+
     @Override
     protected void finishStep(Result result, long nowNanos) {
       if (result == Result.UNKNOWN) {
-        uncertainBookings.add(new Expectation(booking.holdId(), Set.of(from, to)));
+        uncertainBookings.add(
+            new Expectation(
+                booking.holdId(), EnumSet.of(getFinalStatus(from), getFinalStatus(to))));
       } else if (result == Result.COMMITTED) {
+        if (isLastAttemptLate) {
+          driver.reportViolation(
+              "holdId=%x became %s after its expiry".formatted(booking.holdId(), to));
+        }
         listener.handleCommit(booking, to, nowNanos);
       }
       Transition next = result == Result.COMMITTED ? chooseNextStep() : null;
       if (next == null) {
         listener.handleEnd(nowNanos);
       } else {
+        next.holdAttemptNanos = holdAttemptNanos;
+        next.holdCommitNanos = nowNanos;
         next.startTransition(nowNanos);
       }
     }
@@ -140,7 +202,10 @@ final class Booker implements Workload.Visitor {
     private @Nullable Transition chooseNextStep() {
       if (to == Status.HELD) {
         boolean pays = !isHot && driver.getRandom().nextDouble() < PAY_PROBABILITY;
-        return new Transition(booking, to, pays ? Status.PAID : Status.FREE, isHot, listener);
+        boolean isAbandoned = !pays && !isHot && form.hasExpiringHolds();
+        return isAbandoned
+            ? null
+            : new Transition(booking, to, pays ? Status.PAID : Status.FREE, isHot, listener);
       }
       if (to == Status.PAID) {
         paidBookings.addBooking(booking);

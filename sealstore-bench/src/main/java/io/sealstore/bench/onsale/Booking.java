@@ -108,6 +108,17 @@ record Booking(long holdId, int[] seats) {
     return true;
   }
 
+  /** Returns {@code seatValues} with a free seat in place of each whose record has expired. */
+  List<Optional<byte[]>> fillAbsentSeats(List<Optional<byte[]>> seatValues) {
+    List<Optional<byte[]>> values = new ArrayList<>(seatValues);
+    for (int index = 0; index < seats.length; index++) {
+      if (values.get(index).isEmpty()) {
+        values.set(index, Optional.of(createSeatValue(index, Status.FREE).encode(() -> 0)));
+      }
+    }
+    return values;
+  }
+
   /** As {@link #isInStatus}, for the keys of a paid booking, whose seats others may have taken. */
   boolean isShownInStatus(Status status, List<Optional<byte[]>> values) {
     for (int index = 0; index < seats.length; index++) {

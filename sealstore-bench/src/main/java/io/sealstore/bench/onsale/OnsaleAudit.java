@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -50,7 +51,8 @@ final class OnsaleAudit {
         expected -> unseenExpectations.put(expected.holdId(), expected.statuses()));
   }
 
-  void auditStore(Store store) {
+  /** If {@code areAbsentSeatsFree}, a seat needs a record only while it is in a hold. */
+  void auditStore(Store store, boolean areAbsentSeatsFree) {
     store.scanTables(
         List.of(Booking.HOLD_TABLE, Booking.PAYMENT_TABLE, Stadium.SEAT_TABLE), this::visitRecord);
     unseenExpectations.forEach(
@@ -58,7 +60,11 @@ final class OnsaleAudit {
     checkPayments(paidHoldIds.build().sorted().toArray(), paymentIds.build().sorted().toArray());
     seenSeats.stream()
         .forEach(seat -> checkSeat(new SeatValue(seat, seatStatuses[seat], seatHoldIds[seat])));
-    if (seenSeats.nextClearBit(0) < holdIds.length) {
+    if (areAbsentSeatsFree) {
+      IntStream.range(0, holdIds.length)
+          .filter(seat -> !seenSeats.get(seat))
+          .forEach(seat -> checkSeat(new SeatValue(seat, Status.FREE, 0)));
+    } else if (seenSeats.nextClearBit(0) < holdIds.length) {
       violations.addViolation("seat=" + seenSeats.nextClearBit(0) + " is missing");
     }
   }

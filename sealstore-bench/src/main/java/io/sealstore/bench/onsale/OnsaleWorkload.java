@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class OnsaleWorkload implements Workload.Divisible {
 
   private final Stadium stadium;
+  private final OnsaleForm form;
   private final List<Booker> bookers = new ArrayList<>();
 
   /** The runs whose holds the audit compares with the expectations: one per generator. */
@@ -32,6 +33,11 @@ public final class OnsaleWorkload implements Workload.Divisible {
   private @Nullable RunIds holdIds;
 
   public OnsaleWorkload(double scale) {
+    this(scale, OnsaleForm.PLAIN);
+  }
+
+  public OnsaleWorkload(double scale, OnsaleForm form) {
+    this.form = form;
     this.stadium = new Stadium(Stadium.getEventCount(scale));
   }
 
@@ -44,7 +50,17 @@ public final class OnsaleWorkload implements Workload.Divisible {
     var data = new OnsaleData(store, stadium);
     loadedEventCount = data.loadEvents(progress);
     holdIds = new RunIds(new BlockingOperations(store));
+    if (form.hasExpiringHolds()) {
+      new ExpiredSeats(store).markStore(form.getMaxHoldAge());
+    } else {
+      new ExpiredSeats(store).restoreSeatsIfMarked(loadedEventCount, progress);
+    }
     data.releaseHotSeats();
+  }
+
+  @Override
+  public String getFormSuffix() {
+    return form.getLabelSuffix();
   }
 
   @Override
@@ -55,14 +71,17 @@ public final class OnsaleWorkload implements Workload.Divisible {
   @Override
   public Booker createVisitor(Session session) {
     bookers.add(
-        new Booker(stadium, session, requireNonNull(holdIds).getIdSupplier(session.getDriver())));
+        new Booker(
+            stadium, form, session, requireNonNull(holdIds).getIdSupplier(session.getDriver())));
     return bookers.getLast();
   }
 
   @Override
   public void auditData(Store store, Violations violations) {
     addAcknowledgements(encodeAcknowledgements());
-    new OnsaleAudit(loadedEventCount, runNumbers, expectations, violations).auditStore(store);
+    ExpiredSeats.waitForExpiry(form.getMaxHoldAge());
+    new OnsaleAudit(loadedEventCount, runNumbers, expectations, violations)
+        .auditStore(store, form.hasExpiringHolds());
   }
 
   /** Returns the run number, followed by each hold id with a bit mask of its statuses. */

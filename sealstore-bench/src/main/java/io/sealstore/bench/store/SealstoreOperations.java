@@ -7,6 +7,7 @@ import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.FailedPrecondition;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
@@ -17,6 +18,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.transaction.Priority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +41,11 @@ final class SealstoreOperations implements Store.Client {
     @Override
     public void put(Key key, byte[] value) {
       transaction.put(key, value);
+    }
+
+    @Override
+    public void put(Key key, byte[] value, Duration timeToLive) {
+      transaction.put(key, value, timeToLive);
     }
 
     @Override
@@ -80,6 +87,10 @@ final class SealstoreOperations implements Store.Client {
   @Override
   public void runOperation(Operation operation) {
     TransactionOptions options = operation.isUrgent() ? URGENT_OPTIONS : normalOptions;
+    Optional<IdempotencyKey> key = operation.getIdempotencyKey();
+    if (key.isPresent()) {
+      options = options.withIdempotencyKey(key.get());
+    }
     List<byte[]> prefixes = isOneRoundTrip ? operation.listExpectedPrefixes() : List.of();
     if (prefixes.isEmpty()) {
       runTransaction(operation, options, transaction -> runAttempt(transaction, operation));
@@ -184,9 +195,13 @@ final class SealstoreOperations implements Store.Client {
   private static void reportResult(
       Operation operation, @Nullable TransactionResult<?> result, @Nullable Throwable error) {
     if (result != null) {
-      boolean hasWritten = result.kind() == TransactionResult.Kind.COMMITTED;
-      operation.handleResult(
-          hasWritten ? Result.COMMITTED : Result.DECLINED, result.attemptCount() - 1);
+      Result outcome =
+          switch (result.kind()) {
+            case COMMITTED -> Result.COMMITTED;
+            case DUPLICATE -> Result.DUPLICATE;
+            case READ_ONLY -> Result.DECLINED;
+          };
+      operation.handleResult(outcome, result.attemptCount() - 1);
       return;
     }
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
@@ -194,7 +209,7 @@ final class SealstoreOperations implements Store.Client {
       case OutcomeUnknownException _ -> operation.handleResult(Result.UNKNOWN, 0);
       case NotAppliedException failure -> {
         switch (failure.getReason()) {
-          case OUT_OF_BOUNDS -> operation.handleResult(Result.DECLINED, 0);
+          case OUT_OF_BOUNDS, ALREADY_REFUSED -> operation.handleResult(Result.DECLINED, 0);
           case OVERLOADED, DISK_FULL -> operation.handleResult(Result.REJECTED, 0);
           case TIMEOUT, CONFLICT, SNAPSHOT_TOO_OLD -> operation.handleResult(Result.TIMED_OUT, 0);
           default -> operation.handleError(failure);

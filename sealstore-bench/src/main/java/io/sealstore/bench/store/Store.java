@@ -2,6 +2,8 @@ package io.sealstore.bench.store;
 
 import io.sealstore.Key;
 import io.sealstore.bench.trace.LatencyBudget;
+import io.sealstore.client.IdempotencyKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,6 +40,10 @@ public interface Store extends AutoCloseable {
   interface Writes {
     void put(Key key, byte[] value);
 
+    default void put(Key key, byte[] value, Duration timeToLive) {
+      throw new UnsupportedOperationException("the store has no expiring records");
+    }
+
     void delete(Key key);
 
     /** Declines the operation if the counter would fall below {@code minimum}. */
@@ -49,6 +55,8 @@ public interface Store extends AutoCloseable {
   /** How an operation ended. */
   enum Result {
     COMMITTED,
+    /** Another call with the same idempotency key has committed. */
+    DUPLICATE,
     /** The last attempt wrote nothing. */
     DECLINED,
     /** The store was overloaded, and nothing was applied. */
@@ -78,6 +86,10 @@ public interface Store extends AutoCloseable {
     /** Returns whether a store with priorities should prefer this operation under overload. */
     default boolean isUrgent() {
       return false;
+    }
+
+    default Optional<IdempotencyKey> getIdempotencyKey() {
+      return Optional.empty();
     }
 
     void handleResult(Result result, int conflictCount);

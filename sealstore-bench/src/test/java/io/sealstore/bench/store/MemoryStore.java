@@ -1,15 +1,22 @@
 package io.sealstore.bench.store;
 
 import io.sealstore.Key;
+import io.sealstore.client.IdempotencyKey;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -27,6 +34,9 @@ public final class MemoryStore implements Store {
   /** The keys of the scanned partitions, in which no workload inserts or deletes. */
   private final Map<Long, List<Key>> partitions = new HashMap<>();
 
+  private final Set<IdempotencyKey> usedKeys = new HashSet<>();
+  private volatile boolean checksIdempotencyKeys = true;
+  private volatile double lifetimeFactor = 1;
   private Runnable afterScan = () -> {};
   private final Map<Key, Long> counters = new HashMap<>();
   private volatile UnaryOperator<Map<Key, byte[]>> snapshotPolicy = UnaryOperator.identity();
@@ -60,6 +70,15 @@ public final class MemoryStore implements Store {
   /** Makes read-only operations see the result of {@code policy} instead of the records. */
   public void setSnapshotPolicy(UnaryOperator<Map<Key, byte[]>> policy) {
     snapshotPolicy = policy;
+  }
+
+  public void ignoreIdempotencyKeys() {
+    checksIdempotencyKeys = false;
+  }
+
+  /** Makes records expire after {@code factor} times their time to live. */
+  public void setLifetimeFactor(double factor) {
+    lifetimeFactor = factor;
   }
 
   public void ignoreCounterBounds() {
@@ -113,6 +132,8 @@ public final class MemoryStore implements Store {
 
   @Override
   public void scanTables(List<String> tables, BiConsumer<Key, byte[]> visitor) {
+    // The expiries that are due run first.
+    CompletableFuture.runAsync(() -> {}, eventLoop).join();
     records.forEach((key, value) -> {
       if (tables.contains(key.getTable())) {
         visitor.accept(key, value);
@@ -153,6 +174,12 @@ public final class MemoryStore implements Store {
 
   private void runAttempt(Operation operation, List<Key> keys, Map<Key, byte[]> snapshot) {
     try {
+      if (checksIdempotencyKeys
+          && operation.getIdempotencyKey().filter(usedKeys::contains).isPresent()) {
+        operation.handleResult(Result.DUPLICATE, 0);
+        return;
+      }
+      var lifetimeNanos = new AtomicLong();
       List<Optional<byte[]>> values =
           keys.stream().map(key -> Optional.ofNullable(snapshot.get(key))).toList();
       Map<Key, Long> sums = new HashMap<>();
@@ -164,6 +191,12 @@ public final class MemoryStore implements Store {
             @Override
             public void put(Key key, byte[] value) {
               writes.put(key, Optional.of(value));
+            }
+
+            @Override
+            public void put(Key key, byte[] value, Duration timeToLive) {
+              put(key, value);
+              lifetimeNanos.set(timeToLive.toNanos());
             }
 
             @Override
@@ -181,6 +214,10 @@ public final class MemoryStore implements Store {
           () -> {
             writes.forEach((key, value) -> records.compute(key, (_, _) -> value.orElse(null)));
             counters.putAll(sums);
+            operation.getIdempotencyKey().ifPresent(usedKeys::add);
+            if (lifetimeNanos.get() > 0) {
+              scheduleExpiry(writes, (long) (lifetimeFactor * lifetimeNanos.doubleValue()));
+            }
           };
       operation.handleResult(
           writes.isEmpty() || isOutOfBounds.get()
@@ -190,5 +227,14 @@ public final class MemoryStore implements Store {
     } catch (RuntimeException error) {
       operation.handleError(error);
     }
+  }
+
+  /** Removes the values of {@code writes} that no later transaction has replaced. */
+  private void scheduleExpiry(Map<Key, Optional<byte[]>> writes, long delayNanos) {
+    var _ =
+        eventLoop.schedule(
+            () -> writes.forEach((key, value) -> records.remove(key, value.orElseThrow())),
+            delayNanos,
+            TimeUnit.NANOSECONDS);
   }
 }
