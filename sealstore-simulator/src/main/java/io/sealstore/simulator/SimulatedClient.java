@@ -1,5 +1,7 @@
 package io.sealstore.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.connection.ClientHost;
@@ -8,12 +10,15 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.simulator.runtime.Transmission;
 import java.util.List;
 
 /** A process on a host of its own that runs the production client. */
 public final class SimulatedClient {
   /** So small that the ranges of a workload take several pages. */
   private static final int DELETION_PAGE_SIZE = 2;
+
+  private static final long LATE_CONNECTION_NANOS = MILLISECONDS.toNanos(50);
 
   private final String id;
   private final SimulatedProcess process;
@@ -47,6 +52,15 @@ public final class SimulatedClient {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  /** Like a proxy, this uses a connection of which the client knows nothing. */
+  public void sendLateCopy(Transmission copy) {
+    process.runEvent(() -> {
+      Peer gateway = process.createPeer(copy.receiverId());
+      gateway.send(copy.message());
+      process.getEnvironment().schedule(LATE_CONNECTION_NANOS, gateway::disconnect);
+    });
   }
 
   /** Returns the client, whose futures complete while the simulation runs. */

@@ -39,6 +39,7 @@ public final class SimulatedDirectory implements Directory {
   private @Nullable Runnable crashAction;
   private boolean failsNextSync;
   private boolean hasDeviceCache;
+  private boolean hasHadSpaceLimit;
   private boolean isDamaged;
 
   public SimulatedDirectory(Simulation simulation) {
@@ -169,7 +170,15 @@ public final class SimulatedDirectory implements Directory {
     maxFileCount = files.size();
   }
 
+  public boolean hasHadSpaceLimit() {
+    return hasHadSpaceLimit
+        || capacityBytes != UNLIMITED_BYTES
+        || quotaBytes != UNLIMITED_BYTES
+        || maxFileCount != Integer.MAX_VALUE;
+  }
+
   public void removeSpaceLimit() {
+    hasHadSpaceLimit = hasHadSpaceLimit();
     capacityBytes = UNLIMITED_BYTES;
     quotaBytes = UNLIMITED_BYTES;
     maxFileCount = Integer.MAX_VALUE;

@@ -3,6 +3,7 @@ package io.sealstore.simulator.fault;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.runtime.Host;
@@ -13,11 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Makes wall clocks wrong: those of up to f storage nodes at a time, and of any other hosts. */
+/** Makes wall clocks wrong: those of up to f or of all storage nodes, and of any other hosts. */
 final class ClockFaults {
   /** A corrected clock still counts as wrong for this long, which outlasts most barrier rounds. */
   private static final long CORRECTION_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final long RESET_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
   private static final long MAX_ERROR_MILLIS = Duration.ofHours(100).toMillis();
   private static final long MAX_SUSPENSION_MILLIS = 2500;
 
@@ -27,6 +29,8 @@ final class ClockFaults {
 
   /** Has one element for each fault, because faults overlap. */
   private final List<Host> wrongStorageHosts = new ArrayList<>();
+
+  private boolean isWatchingLogTime;
 
   ClockFaults(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -38,12 +42,37 @@ final class ClockFaults {
   /** All hosts get the same error, so that they confirm each other. */
   Runnable jumpClocks() {
     List<Host> hosts = acquireHosts();
-    Runnable correction =
-        addError(hosts, simulation.drawBoolean(0.6) ? drawError() : drawError().negated());
+    Runnable correction = addError(hosts, drawError());
     return () -> {
       correction.run();
       releaseHosts(hosts);
     };
+  }
+
+  /** Records may then expire early. Every other property must still hold. */
+  Runnable jumpAllStorageClocks() {
+    Runnable correction = addError(storageHosts, drawError());
+    return () -> {
+      correction.run();
+      if (!isWatchingLogTime) {
+        isWatchingLogTime = true;
+        resetLogTimeWhileAhead();
+      }
+    };
+  }
+
+  /** Continues until the end of the run, because a delayed batch can still have a wrong stamp. */
+  private void resetLogTimeWhileAhead() {
+    if (cluster.getVerdictOracle().getModel().getTime().getMillis()
+        > simulation.getWallClockMillis()) {
+      long expireWithinMillis = simulation.drawElement(List.of(0, 500));
+      cluster
+          .getOperator()
+          .sendRequest(
+              simulation.drawElement(cluster.getNodes(Role.READER)).getId(),
+              id -> new ResetTimeRequest(id, expireWithinMillis));
+    }
+    simulation.schedule(RESET_INTERVAL_NANOS, this::resetLogTimeWhileAhead);
   }
 
   /** Stops both clocks of some hosts. Their wall clocks then stay behind until the repair. */
@@ -72,7 +101,8 @@ final class ClockFaults {
   }
 
   private Duration drawError() {
-    return Duration.ofMillis(simulation.drawLogUniform(10, MAX_ERROR_MILLIS));
+    long errorMillis = simulation.drawLogUniform(10, MAX_ERROR_MILLIS);
+    return Duration.ofMillis(simulation.drawBoolean(0.6) ? errorMillis : -errorMillis);
   }
 
   private static Runnable addError(List<Host> hosts, Duration error) {

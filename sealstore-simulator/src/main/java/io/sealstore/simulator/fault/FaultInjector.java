@@ -231,6 +231,7 @@ public final class FaultInjector {
                   process.advanceClock(
                       MILLISECONDS.toNanos(simulation.drawLogUniform(10, 100_000))));
       case WALL_CLOCK_JUMP -> clockFaults.jumpClocks();
+      case WALL_CLOCK_JUMP_OF_ALL -> clockFaults.jumpAllStorageClocks();
       case WALL_CLOCK_SUSPENSION -> clockFaults.suspendHosts();
       case CONNECTION_RESET -> applyToProcess(host, SimulatedProcess::resetConnections);
       case ISOLATION -> networkFaults.isolateHost(host.getId());

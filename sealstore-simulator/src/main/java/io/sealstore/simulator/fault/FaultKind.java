@@ -13,6 +13,10 @@ public enum FaultKind {
   WALL_CLOCK_JUMP,
   /** Suspends such hosts together, after which their wall clocks are behind. */
   WALL_CLOCK_SUSPENSION,
+  /**
+   * Moves the wall clocks of all storage nodes. An operator later resets log time if it is ahead.
+   */
+  WALL_CLOCK_JUMP_OF_ALL,
   ISOLATION,
   SPLIT,
   /**

@@ -2,13 +2,17 @@ package io.sealstore.simulator.oracle;
 
 import static io.sealstore.simulator.runtime.Property.EXPIRY;
 import static io.sealstore.simulator.runtime.Property.JUSTIFIED_VERDICT;
+import static java.util.stream.Collectors.toSet;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.BarrierTime;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Pin;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Validity;
@@ -18,9 +22,12 @@ import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.RecordView;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Advances the time of the {@link StateModel}, and checks whatever depends on it (rule 13). */
 public final class ExpiryOracle {
@@ -30,6 +37,9 @@ public final class ExpiryOracle {
   private final TimeModel time;
   private final LoggedWrites writes;
   private final Map<TransactionId, Long> sendTimes = new HashMap<>();
+
+  /** An idempotency record of version 1 has no expiry time, and is present until its purge. */
+  private final Map<Key, Long> legacyExpiryTimes = new HashMap<>();
 
   /** Whether the round that stamped the current entry preceded a reset. */
   private boolean isStampObsolete;
@@ -45,6 +55,7 @@ public final class ExpiryOracle {
   /** Returns whether a record that is not purged yet expires at or before {@code timeMillis}. */
   public boolean hasRecordExpiringBy(long timeMillis) {
     return model.selectRecordsExpiringBy(timeMillis).findAny().isPresent()
+        || legacyExpiryTimes.values().stream().anyMatch(millis -> millis <= timeMillis)
         || model.hasUnpurgedRecordExpiredBy(timeMillis);
   }
 
@@ -76,6 +87,19 @@ public final class ExpiryOracle {
       clocks.observeReset();
       simulation.countPath("oracle_time_resets", 1);
     }
+  }
+
+  /** Must follow the records of the entry at {@code offset}. */
+  void checkReplayedTime(LogTime replayed, long offset) {
+    Set<Long> pinIds = replayed.pins().stream().map(Pin::id).collect(toSet());
+    EXPIRY.check(
+        replayed.millis() == time.getMillis() && pinIds.equals(time.getPinIds()),
+        "replay has logTimeMillis=%s and pinIds=%s at offset=%s, but the model has %s and %s",
+        replayed.millis(),
+        pinIds,
+        offset,
+        time.getMillis(),
+        time.getPinIds());
   }
 
   /** Checks an abort by time, and that a commit has no cause for one. */
@@ -110,13 +134,18 @@ public final class ExpiryOracle {
 
   /** Uses what the client has read and asked for, and none of the times that the record claims. */
   void checkCommit(CommitRequest request, long pinId, long position) {
+    long sendMillis = sendTimes.getOrDefault(request.transaction().id(), 0L);
+    checkReads(request, pinId, position, sendMillis);
+    checkExpiryTimes(request.transaction(), position, sendMillis);
+  }
+
+  private void checkReads(CommitRequest request, long pinId, long position, long sendMillis) {
     TransactionRecord sent = request.transaction();
     EXPIRY.check(
         !model.isExpiredAfter(sent.reads(), sent.snapshot()),
         "%s commits at position=%s although a record that it read has expired",
         request,
         new Position(position));
-    long sendMillis = sendTimes.getOrDefault(sent.id(), 0L);
     if (clocks.hasOnlyRightReadingsSince(sendMillis)) {
       List<ExpiringRecord> overdueReads =
           model
@@ -131,6 +160,9 @@ public final class ExpiryOracle {
           overdueReads,
           sendMillis);
     }
+  }
+
+  private void checkExpiryTimes(TransactionRecord sent, long position, long sendMillis) {
     // No client library writes a key twice in one record, but the last mutation would count.
     Map<Key, Mutation> lastMutations = new HashMap<>();
     sent.mutations().forEach(mutation -> lastMutations.put(mutation.key(), mutation));
@@ -159,7 +191,11 @@ public final class ExpiryOracle {
 
   void applyMutation(Mutation mutation, long position) {
     Key key = mutation.key();
+    Long legacyExpiryMillis = legacyExpiryTimes.remove(key);
     if (mutation.kind() == Mutation.Kind.EXPIRE) {
+      if (legacyExpiryMillis != null && legacyExpiryMillis <= time.getMillis()) {
+        model.expireRecord(new ExpiringRecord(legacyExpiryMillis, key), position);
+      }
       simulation.countPath("oracle_purges", 1);
       EXPIRY.check(
           model.purgeRecord(key, position),
@@ -169,7 +205,17 @@ public final class ExpiryOracle {
     } else {
       byte[] value = mutation.isDelete() ? null : mutation.value();
       model.writeValue(key, value, writes.getExpiryMillis(position, key), position);
+      if (isLegacyKeyRecord(mutation)) {
+        legacyExpiryTimes.put(
+            key, ByteBuffer.wrap(mutation.value()).getLong(1) + Duration.ofDays(1).toMillis());
+      }
     }
+  }
+
+  private static boolean isLegacyKeyRecord(Mutation put) {
+    return put.key().getTable().equals(IdempotencyRecord.createKey("key").getTable())
+        && put.value().length == 1 + Long.BYTES
+        && put.value()[0] == 1;
   }
 
   /** Must follow the first verdict of each record, and its writes. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -95,9 +96,7 @@ public final class StateModel {
     return switch (condition.kind()) {
       case VERSION -> stored.version() == condition.version();
       case ABSENT_SINCE ->
-          !stored.isPresent()
-              && selectChanges(condition, position)
-                  .noneMatch(change -> change.version() > condition.version());
+          !stored.isPresent() && selectChanges(condition, position).findAny().isEmpty();
       case VALUE -> stored.isPresent() && Arrays.equals(stored.value(), expected);
       case PREFIX ->
           stored.isPresent()
@@ -172,18 +171,20 @@ public final class StateModel {
         selectRecordsExpiringBy(time.getMillis())
             .filter(record -> !time.isPinned(record.key(), record.expiryMillis()))
             .toList();
-    for (ExpiringRecord record : expiredRecords) {
-      Key key = record.key();
-      expiringRecords.remove(record);
-      unpurgedExpiryTimes.put(key, record.expiryMillis());
-      long version = getValue(key, position).version();
-      storeChange(
-          key,
-          VersionedValue.ABSENT,
-          new Change(position, version, version < position ? Effect.VISIBLE : Effect.EXPIRED_PUT));
-      lastExpiriesByKeyHash.put(key.getHash(), position);
-    }
+    expiredRecords.forEach(record -> expireRecord(record, position));
     return expiredRecords.size();
+  }
+
+  void expireRecord(ExpiringRecord record, long position) {
+    Key key = record.key();
+    expiringRecords.remove(record);
+    unpurgedExpiryTimes.put(key, record.expiryMillis());
+    long version = getValue(key, position).version();
+    storeChange(
+        key,
+        VersionedValue.ABSENT,
+        new Change(position, version, version < position ? Effect.VISIBLE : Effect.EXPIRED_PUT));
+    lastExpiriesByKeyHash.put(key.getHash(), position);
   }
 
   private void storeChange(Key key, VersionedValue value, Change change) {
@@ -196,6 +197,13 @@ public final class StateModel {
   boolean purgeRecord(Key key, long position) {
     lastPurgesByKeyHash.put(key.getHash(), position);
     return unpurgedExpiryTimes.remove(key) != null;
+  }
+
+  /** Returns whether the put at {@code version} has outlasted the log time of its expiry. */
+  public boolean wasKeptByPin(Key key, long version) {
+    Long endPosition = Objects.requireNonNull(versionsByKey.get(key)).higherKey(version);
+    long lastMillis = endPosition == null ? time.getMillis() : time.getMillis(endPosition - 1);
+    return getValue(key, version).expiryMillis() <= lastMillis;
   }
 
   /** Returns whether the record of {@code key} has expired, and the feed has yet to report it. */

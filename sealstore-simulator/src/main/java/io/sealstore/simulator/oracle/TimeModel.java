@@ -2,15 +2,18 @@ package io.sealstore.simulator.oracle;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.ReadSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The log time of every position, and the pins that last (rule 13). It shares no product code. */
 public final class TimeModel {
   private static final long PIN_DURATION_MILLIS = 2000;
+  private static final int MAX_PIN_COUNT = 256;
 
   private record Pin(long position, long startMillis, ReadSet reads) {
     boolean keepsRecord(Key key, long expiryMillis) {
@@ -20,7 +23,7 @@ public final class TimeModel {
 
   private final NavigableMap<Long, Long> millisByPosition =
       new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-  private final Map<Long, Pin> pinsById = new HashMap<>();
+  private final SequencedMap<Long, Pin> pinsById = new LinkedHashMap<>();
   private final NavigableMap<Long, Long> millisBeforeResets = new TreeMap<>();
   private long millis;
 
@@ -65,10 +68,17 @@ public final class TimeModel {
 
   void startPin(long pinId, ReadSet reads, long position) {
     pinsById.putIfAbsent(pinId, new Pin(position, millis, reads));
+    if (pinsById.size() > MAX_PIN_COUNT) {
+      pinsById.pollFirstEntry();
+    }
   }
 
   void endPin(long pinId) {
     pinsById.remove(pinId);
+  }
+
+  Set<Long> getPinIds() {
+    return pinsById.keySet();
   }
 
   boolean hasPinSince(long pinId, long position) {

@@ -172,6 +172,7 @@ public final class VerdictOracle {
         checkRecord(
             batch.getSection().getRecord(index), Position.pack(offset, index), outcomes.get(index));
       }
+      expiries.checkReplayedTime(proposer.getLogTime(), offset);
       parts.applyEntry(batch);
     }
     digestsByOffset.put(offset, proposer.getDigest());

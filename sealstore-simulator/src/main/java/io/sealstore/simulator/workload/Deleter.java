@@ -14,7 +14,6 @@ import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.transaction.PrintableIds;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
-import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -221,16 +220,9 @@ final class Deleter {
             });
   }
 
-  /** Like a proxy, this uses a connection of which the client knows nothing. */
   private void sendLateCopy(SimulatedClient client, Transmission copy) {
-    client
-        .getProcess()
-        .runEvent(() -> {
-          Peer gateway = client.getProcess().createPeer(copy.receiverId());
-          gateway.send(copy.message());
-          client.getProcess().getEnvironment().schedule(LOOKUP_DELAY_NANOS, gateway::disconnect);
-          simulation.countPath("workload_delayed_deletion_pages", 1);
-        });
+    client.sendLateCopy(copy);
+    simulation.countPath("workload_delayed_deletion_pages", 1);
   }
 
   /** Every other transaction of the workload has a put. */

@@ -156,8 +156,21 @@ final class FeedSubscriber {
         List.copyOf(changesByPosition.subMap(position, false, endPosition, true).entrySet());
     CHANGE_FEED.check(
         actual.equals(expected), "page=%s differs from %s", actual.toString(), expected.toString());
+    page.logTime().ifPresent(logTime -> checkLogTime(logTime, page.resumePosition()));
     simulation.countPath("workload_feed_transactions", actual.size());
     position = endPosition;
+  }
+
+  private void checkLogTime(Instant logTime, Position resumePosition) {
+    long expectedMillis =
+        cluster.getVerdictOracle().getModel().getTime().getMillis(resumePosition.value());
+    CHANGE_FEED.check(
+        logTime.toEpochMilli() == expectedMillis,
+        "logTimeMillis=%s differs from expectedMillis=%s at resumePosition=%s",
+        logTime.toEpochMilli(),
+        expectedMillis,
+        resumePosition);
+    simulation.countPath("workload_feed_log_times", 1);
   }
 
   private void checkCommitTime(CommittedTransaction transaction) {

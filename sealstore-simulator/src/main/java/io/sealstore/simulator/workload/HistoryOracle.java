@@ -1,5 +1,6 @@
 package io.sealstore.simulator.workload;
 
+import static io.sealstore.simulator.runtime.Property.CHANGE_FEED;
 import static io.sealstore.simulator.runtime.Property.DURABILITY;
 import static io.sealstore.simulator.runtime.Property.EXACTLY_ONCE;
 import static io.sealstore.simulator.runtime.Property.READ_YOUR_WRITES;
@@ -165,7 +166,8 @@ final class HistoryOracle {
     Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
     getOrderProperty(operation)
         .check(
-            (repeats.contains(operation) && hasLimitPassed(operation))
+            position > operation.minimumPosition
+                || (repeats.contains(operation) && hasLimitPassed(operation))
                 || model.hasStateSince(
                     operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
@@ -310,6 +312,7 @@ final class HistoryOracle {
         new Position(position),
         new Position(operation.minimumPosition));
     checkObservations(SERIALIZABILITY, attempt, position);
+    checkReportedExpiries(attempt, position);
     if (attempt.deletedRange != null) {
       Observation.listKeys(attempt.deletedRange, model, position)
           .forEach(key -> attempt.mutations.putIfAbsent(key, Mutation.ofDelete(key)));
@@ -323,6 +326,20 @@ final class HistoryOracle {
         operation);
     operation.commitPosition = position;
     operationsByPosition.put(position, operation);
+  }
+
+  /** Only a blind write may hide an expiry from the change feed. */
+  private void checkReportedExpiries(Attempt attempt, long position) {
+    for (Observation observation : attempt.observations) {
+      CHANGE_FEED.check(
+          !(observation instanceof Observation.OfRecord read
+              && attempt.mutations.containsKey(read.key())
+              && model.isUnpurged(read.key())),
+          "%s overwrites %s at position=%s before the purge of its expired record",
+          attempt.operation,
+          observation,
+          new Position(position));
+    }
   }
 
   private void checkSingleCommit(Operation operation, long position) {

@@ -20,8 +20,18 @@ import java.util.function.Predicate;
 sealed interface Observation {
   boolean holdsAt(StateModel model, long position);
 
+  /** Returns the records that the application has got. */
+  default List<VersionedRecord> records() {
+    return List.of();
+  }
+
   /** The result of a point read. */
   record OfRecord(Key key, Optional<VersionedRecord> record) implements Observation {
+    @Override
+    public List<VersionedRecord> records() {
+      return record.stream().toList();
+    }
+
     @Override
     public boolean holdsAt(StateModel model, long position) {
       return record

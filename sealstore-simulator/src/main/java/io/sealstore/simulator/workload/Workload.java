@@ -50,14 +50,17 @@ public final class Workload {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final HistoryOracle history;
+  private final PunctualityOracle punctuality;
   private final OperationRunner runner;
   private final Deleter deleter;
+  private final DeadlineCaller deadlineCaller;
   private final FeedSubscriber feed;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<OperationKind> weightedKinds = new ArrayList<>();
   private final Set<Operation> openOperations = new LinkedHashSet<>();
   private final Map<String, Operation> unknownOperationsById = new HashMap<>();
   private final double deletionRate;
+  private final double deadlineRequestRate;
   private final long meanGapNanos;
   private final long maxTimeoutMillis;
   private boolean isRunning;
@@ -71,11 +74,15 @@ public final class Workload {
     this.random = simulation.getRandom();
     this.history = new HistoryOracle(cluster.getVerdictOracle());
     cluster.getNetwork().observeSends(history::observeSend);
+    this.punctuality = new PunctualityOracle(cluster);
     var keys = new KeySpace(simulation);
     this.runner =
         new OperationRunner(simulation, cluster.getVerdictOracle().getModel(), history, keys);
     this.deleter = new Deleter(cluster, history, keys, this::lookUpOutcome);
     this.deletionRate = simulation.drawElement(List.of(0.0, 0.03, 0.2));
+    this.deadlineCaller =
+        new DeadlineCaller(cluster, keys, clients, () -> drawOptions(OperationKind.READ_WRITE));
+    this.deadlineRequestRate = simulation.drawElement(List.of(0.0, 0.05, 0.3));
     this.feed = new FeedSubscriber(cluster);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(6, 30));
     this.maxTimeoutMillis = simulation.drawElement(List.of(300, 3000, 10_000));
@@ -129,11 +136,12 @@ public final class Workload {
     stopOperations();
     waitUntilCommitsResume();
     if (!cluster.tryPollUntil(
-        () -> openOperations.isEmpty() && deleter.isFinished(),
+        () -> openOperations.isEmpty() && deleter.isFinished() && deadlineCaller.isFinished(),
         SimulatedCluster.RECOVERY_TIMEOUT)) {
       throw simulation.createFailure(
           Property.NO_SILENT_LOSS.createViolation(
-              openOperations + " or a deletion have no outcome after the faults ended"));
+              openOperations
+                  + ", a deletion or a deadline key have no outcome after the faults ended"));
     }
     long expiryMillis =
         simulation.getWallClockMillis() + TransactionBodies.MAX_SHORT_TIME_TO_LIVE_MILLIS;
@@ -153,6 +161,9 @@ public final class Workload {
   /** Bursts make batches, conflicts and out-of-order offsets at a low mean rate. */
   private void startBurst() {
     startDeletion();
+    if (isRunning && simulation.drawBoolean(deadlineRequestRate)) {
+      deadlineCaller.startRequest(() -> isRunning);
+    }
     for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
       SimulatedClient client = simulation.drawElement(clients);
       if (isRunning && countOpenOperations(client) < MAX_OPEN_OPERATIONS) {
@@ -235,12 +246,16 @@ public final class Workload {
       }
     }
     openOperations.add(operation);
+    long startMillis = simulation.getWallClockMillis();
     return runner
         .startOperation(kind, client.getApi(), options, operation)
         .handle((result, failure) -> {
           if (isOpen(client)) {
             simulation.runCheck(
                 () -> handleResult(operation, result, failure, environment.getNanoTime()));
+            if (failure == null && result.kind() == TransactionResult.Kind.READ_ONLY) {
+              simulation.runCheck(() -> punctuality.checkReads(operation, startMillis));
+            }
             if (operation.commitPosition != 0) {
               // The reader of another client's gateway may not have applied the commit yet.
               simulation.schedule(0, this::startDeletion);
