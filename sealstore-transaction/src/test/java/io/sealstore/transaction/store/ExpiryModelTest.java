@@ -90,7 +90,7 @@ class ExpiryModelTest {
   private void applyEvent() {
     position += 2;
     Key key = drawKey();
-    long pinId = 1 + random.nextInt(2);
+    long pinId = 1L + random.nextInt(2);
     int choice = random.nextInt(100);
     if (choice < 30) {
       timeMillis += random.nextInt(300);
