@@ -1,55 +1,30 @@
 package io.sealstore.simulator;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.Key;
-import io.sealstore.client.AsyncSealstoreClient;
-import io.sealstore.client.TransactionOptions;
-import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.protocol.message.LogMessage.Stage;
-import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.SimulatedProcess;
-import io.sealstore.simulator.runtime.Transmission;
-import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.format.EntryKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a commit time. */
-class ClusterTimeScenarioTest {
-  private static final Key HOLD = Key.of("hold", "1");
-  private static final Duration TIME_TO_LIVE = Duration.ofSeconds(4);
-  private static final Duration MAX_LATENESS = Duration.ofMillis(500);
+class ClusterTimeScenarioTest extends ClockScenario {
   private static final Duration CLOCK_ERROR = Duration.ofHours(1);
   private static final Duration OUTAGE = Duration.ofSeconds(5);
   private static final List<Role> LOG_ROLES = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
-
-  private final List<Long> commitTimeErrors = new ArrayList<>();
-  private SimulatedCluster cluster;
-  private AsyncSealstoreClient client;
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
 
   @Test
   void countsTimeToLiveOfSplitCommitFromItsRecord() {
@@ -580,64 +555,5 @@ class ClusterTimeScenarioTest {
     cluster.getNetwork().observeSends(this::recordCommitTime);
     client = cluster.connectClient().getApi();
     cluster.runFor(Duration.ofSeconds(1));
-  }
-
-  private void recordCommitTime(Transmission sent) {
-    byte[] entry =
-        switch (sent.message()) {
-          case Write write -> write.entry();
-          case Stage stage -> stage.entry();
-          default -> null;
-        };
-    if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
-      commitTimeErrors.add(
-          BatchEntry.readTimeMillis(entry) - cluster.getSimulation().getWallClockMillis());
-    }
-  }
-
-  private void assertCurrentCommitTimes() {
-    assertThat(commitTimeErrors)
-        .isNotEmpty()
-        .allSatisfy(errorMillis -> assertThat(errorMillis).isBetween(-MAX_LATENESS.toMillis(), 0L));
-  }
-
-  private void assertExpiresOnTime() {
-    assertExpiresWithin(MAX_LATENESS);
-  }
-
-  private void assertExpiresWithin(Duration maxLateness) {
-    cluster.runFor(TIME_TO_LIVE.minusMillis(100));
-    assertThat(hasHold()).isTrue();
-    cluster.runFor(maxLateness);
-    assertThat(hasHold()).isFalse();
-  }
-
-  private SimulatedProcess getProcess(String hostId) {
-    return requireNonNull(cluster.getNetwork().getHost(hostId).findProcess());
-  }
-
-  private void setClockError(String hostId, Duration error) {
-    cluster.getNetwork().getHost(hostId).setWallClockError(error);
-  }
-
-  private void restartNode(String nodeId) {
-    cluster.getNode(nodeId).kill();
-    cluster.getNode(nodeId).start();
-  }
-
-  private void commitHold() {
-    cluster.waitForResult(startCommit(writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE)));
-  }
-
-  private void commitWithoutExpiry() {
-    cluster.waitForResult(startCommit(writes -> writes.put(Key.of("order", "1"), new byte[1])));
-  }
-
-  private CompletableFuture<TransactionResult<Void>> startCommit(Consumer<WriteOperations> writer) {
-    return client.commitConditionally(TransactionOptions.DEFAULT, Map.of(), writer);
-  }
-
-  private boolean hasHold() {
-    return cluster.waitForResult(client.runReadOnly(tx -> tx.get(HOLD))).value().isPresent();
   }
 }

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * aborts it.
  */
 class ValidUntilScenarioTest {
-  private enum Source {
+  enum Source {
     KEY_READ,
     READ_OF_TWO_SHARDS,
     SCAN,

@@ -439,7 +439,6 @@ final class CommitBatcher {
     private final @Nullable Split split;
     private List<Commit> commits;
     private List<Outcome> outcomes = List.of();
-    private boolean hasPosition;
 
     Batch(List<Commit> commits, int sizeBytes) {
       this.commits = commits;
@@ -482,7 +481,6 @@ final class CommitBatcher {
 
     @Override
     public void handlePosition(long epoch, long offset, byte[] output) {
-      hasPosition = true;
       @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(output, commits.size());
       List<Commit> passedCommits = new ArrayList<>(commits.size());
       for (int index = 0; index < commits.size(); index++) {
