@@ -43,8 +43,10 @@ A gateway cannot check `validUntil`, because a read set has only hashes. A clien
 - **`addConflictKeys` broke every restore.** It now reads its keys for their expiry times, and readers refuse reads behind the restore's fence.
   It also needs a running reader of each key's shard, which it did not before.
 - **Holding all batches after 1 s without a round** was meant to keep commit times exact. On a saturated link a round takes seconds, so the gateway
-  looked stalled: 11 epoch changes in 35 s, against none. Now only records that depend on time wait that soon. For others the monotonic clock extends the
-  commit time for up to 10 s, unless the process has paused. It never extends log time.
+  looked stalled: 11 epoch changes in 35 s, against none. Now only records that depend on time wait that soon. For others the local clocks extend the
+  commit time for up to 10 s, unless the process has paused. They never extend log time.
+- **Extending it by the monotonic clock alone** put a commit time 10 s into the future in 1 of 300 seeds, after a jump between the grant and the write. Now the
+  slower of the two local clocks counts, and neither after a jump.
 - **A pin that its holder's record did not name lasted its full 2 s.** I had judged that harmless. In the simulator it kept a newer record, on which another
   transaction aborted every 3.5 ms, each time with a new pin, until the table of 256 evicted those of all other holders. The gateway now ends such a pin,
   and delays by 100 ms a commit whose `validUntil` had passed at its snapshot.

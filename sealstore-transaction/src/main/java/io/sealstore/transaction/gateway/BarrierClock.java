@@ -25,6 +25,7 @@ final class BarrierClock {
   private BarrierTime roundTime = BarrierTime.NONE;
   private long roundStartNanos;
   private long roundEndNanos;
+  private long roundEndWallClockMillis;
 
   // The local clocks at the last periodic check.
   private long checkNanos;
@@ -63,7 +64,7 @@ final class BarrierClock {
     return hasRoundWithin(Timing.MAX_LAG_NANOS);
   }
 
-  /** On a saturated link, rounds take seconds, and the monotonic clock bridges them. */
+  /** On a saturated link, rounds take seconds, and the local clocks bridge them. */
   boolean hasCommitTime() {
     return hasRoundWithin(Timing.SETTLING_TIME_NANOS);
   }
@@ -81,7 +82,7 @@ final class BarrierClock {
   BatchStamp createStamp() {
     BarrierTime time = barrier.getTime();
     long commitMillis =
-        Math.max(time.passedMillis(), roundTime.passedMillis() + getAgeMillis(roundEndNanos));
+        Math.max(time.passedMillis(), roundTime.passedMillis() + getConfirmedAgeMillis());
     long upperMillis =
         Math.max(time.upperMillis(), roundTime.upperMillis() + getAgeMillis(roundStartNanos));
     return new BatchStamp(
@@ -89,6 +90,12 @@ final class BarrierClock {
         Math.max(upperMillis, readers.getLogTimeMillis()),
         readers.hasFullReader(),
         time);
+  }
+
+  /** A commit time must not be in the future, so both local clocks must show the round's age. */
+  private long getConfirmedAgeMillis() {
+    long wallClockAgeMillis = environment.getWallClockMillis() - roundEndWallClockMillis;
+    return hasPaused() ? 0 : Math.min(getAgeMillis(roundEndNanos), wallClockAgeMillis);
   }
 
   /** The limit bounds the effect of a jump of the monotonic clock. */
@@ -116,6 +123,7 @@ final class BarrierClock {
     roundTime = barrier.getTime();
     roundStartNanos = startNanos;
     roundEndNanos = environment.getNanoTime();
+    roundEndWallClockMillis = environment.getWallClockMillis();
     roundListener.accept(startNanos);
   }
 }
