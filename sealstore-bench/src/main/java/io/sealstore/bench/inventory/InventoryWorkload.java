@@ -136,7 +136,7 @@ public final class InventoryWorkload implements Workload {
     @Override
     protected void finishStep(Result result, long nowNanos) {
       switch (result) {
-        case COMMITTED -> buyer.acknowledgedIds.add(ticketId);
+        case COMMITTED, DUPLICATE -> buyer.acknowledgedIds.add(ticketId);
         case UNKNOWN -> unknownTicketIds.add(ticketId);
         case DECLINED -> isSoldOut = true;
         case REJECTED, TIMED_OUT -> {}
