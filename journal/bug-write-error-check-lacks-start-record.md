@@ -13,3 +13,8 @@ The script deletes its image, so it is unknown whether the commit was on it.
 - Since `ffbfa087`, a replica finishes its open log file after the first repair of each incarnation, which is about when the script copies. That adds such writes, and could itself be wrong.
 
 **Next step.** Keep the image of a failed run. The test is unchanged, and no deterministic test exists.
+
+**Resolved: the check was at fault.** `cut_power` copied a live image from front to back. If a node replaced `storage.state` between the copy of its
+blocks and that of ext4's journal, the image had the rename without the contents, which no power loss produces. `cut_power` now issues
+`EXT4_IOC_SHUTDOWN` without a flush of the journal before it copies. The store is unchanged, and `ffbfa087` stays. The original image is gone, so this
+is a sufficient cause and not a proven one.
