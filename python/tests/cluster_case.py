@@ -27,6 +27,11 @@ def forward_request(path, body):
         return response.status, response.read()
 
 
+def post_request(operation, body):
+    status, reply_bytes = forward_request(f"/v1/{operation}", json.dumps(body).encode())
+    return status, json.loads(reply_bytes)
+
+
 class FaultHandler(http.server.BaseHTTPRequestHandler):
     """Forwards requests. For a write, the server's next fault gets the forwarding function and can drop the reply."""
 

@@ -15,7 +15,7 @@ from datetime import datetime, timedelta, timezone
 from unittest import mock
 
 from cluster_case import TIMEOUT_SECONDS, URL, WRITE_PATHS, ClusterCase
-from cluster_case import compute_crc32c, create_refusal, deny_request, drop_reply, forward_request
+from cluster_case import compute_crc32c, create_refusal, deny_request, drop_reply, forward_request, post_request
 from sealstore import Client, IdempotencyKey, Key, NotAppliedError, OutcomeUnknownError
 from sealstore._gateways import Deadline
 
@@ -480,6 +480,28 @@ class ClientTest(ClusterCase):
             self.fill_partition(2100)
             self.assertEqual(self.connect_with_faults(faults).delete_range("python-test", self.partition), 2100)
             self.assertEqual(self.client.scan("python-test", self.partition), [])
+
+    def test_deletes_all_old_records_in_repeat_after_new_records_have_filled_its_page(self):
+        def put_new_records(_):
+            self.client.run_transaction(lambda tx: [tx.put(key, "new") for key in new_keys])
+
+        # The new records precede and follow the old ones.
+        new_keys = [self.create_key(f"{prefix}{index:04}") for prefix in "!~" for index in range(500)]
+        for old_count in (2000, 2100):
+            self.client.delete_range("python-test", self.partition)
+            self.fill_partition(old_count)
+            self.assertEqual(self.connect_with_faults([put_new_records]).delete_range("python-test", self.partition), old_count)
+            self.assertEqual(len(self.client.scan("python-test", self.partition)), len(new_keys))
+
+            self.client.delete_range("python-test", self.partition)
+            self.fill_partition(old_count)
+            options = {"atPosition": post_request("position", {})[1]["position"]}
+            put_new_records(None)
+            request, deleted_count = {"table": "python-test", "partitionKey": self.partition, "reverse": True, "options": options}, 0
+            while request is not None:
+                _, page = post_request("delete-range", request)
+                request, deleted_count = page.get("next"), deleted_count + page["deletedCount"]
+            self.assertEqual((deleted_count, len(self.client.scan("python-test", self.partition))), (old_count, len(new_keys)))
 
     def test_counts_idempotency_keys_of_deletion_whose_reply_is_lost(self):
         for name in ("/a1", "/a2", "/b"):

@@ -16,8 +16,8 @@ import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysResponse;
 import io.sealstore.http.api.Bodies.DeleteRangeResponse;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.ScanRequest;
+import io.sealstore.http.api.RepeatedDeletion.Page;
 import io.sealstore.http.server.HttpFailure;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -31,6 +31,8 @@ final class DeletionHandler {
 
   /** The keys of one transaction that drains a range. The largest stay below its size limit. */
   private static final int PAGE_SIZE = 2048;
+
+  private record DeletedPage(Position position, RangeDeletion deletion) {}
 
   private final Supplier<AsyncSealstoreClient> client;
   private final DeletionBudget deletions;
@@ -53,25 +55,35 @@ final class DeletionHandler {
     AsyncSealstoreClient current = selectClient(request.logId(), request.options());
     Position through = createBound(request.throughPosition());
     RepeatedDeletion repeat = RepeatedDeletion.parseOptions(current, request.options(), through);
-    if (repeat == null) {
-      return deletePage(current, request, query, through);
-    }
-    if (hasKey) {
+    if (repeat != null && hasKey) {
       throw new IllegalArgumentException(
           "options.atPosition cannot be combined with idempotencyKey");
     }
-    return repeat
-        .readPage(query)
-        .thenCompose(page ->
-            deletePage(current, request, page.coveredRange(), repeat.getBound())
-                .thenApply(response ->
-                    new DeleteRangeResponse(
-                        response.position(),
-                        page.recordCount(),
-                        ScanRequests.createNextRequest(request, page.nextQuery()))));
+    return CommitHandler.createResponse(
+        repeat == null
+            ? deletePage(current, request, query, through)
+            : repeat
+                .readPage(query)
+                .thenCompose(page -> deleteCountedPage(current, request, page, repeat.getBound())),
+        result ->
+            new DeleteRangeResponse(
+                result.position().value(),
+                result.deletion().deletedCount(),
+                ScanRequests.createNextRequest(request, result.deletion().nextQuery())));
   }
 
-  private CompletionStage<DeleteRangeResponse> deletePage(
+  /** Newer records count toward the limit, so the deletion can end before {@code page} does. */
+  private CompletionStage<DeletedPage> deleteCountedPage(
+      AsyncSealstoreClient current, ScanRequest request, Page page, Position through) {
+    return deletePage(current, request, page.getCoveredRange(), through)
+        .thenApply(result -> {
+          Page deleted = result.deletion().nextQuery().map(page::excludeRange).orElse(page);
+          return new DeletedPage(
+              result.position(), new RangeDeletion(deleted.keys().size(), deleted.nextQuery()));
+        });
+  }
+
+  private CompletionStage<DeletedPage> deletePage(
       AsyncSealstoreClient current, ScanRequest request, ScanQuery query, Position through) {
     TransactionOptions options = createDeletionOptions(request, query);
     Function<AsyncTransaction, CompletionStage<RangeDeletion>> function =
@@ -83,25 +95,18 @@ final class DeletionHandler {
                   }
                   return deletion;
                 });
-    return CommitHandler.createResponse(
-        deletions
-            .runDeletion(
-                query.getLimit(),
-                request.partitionKey().length,
-                () -> current.runTransaction(options, function))
-            .exceptionallyCompose(failure -> recoverFromOtherLog(request, options, failure))
-            .thenApply(result -> {
-              RangeDeletion deletion =
-                  result.isDuplicate()
-                      ? StoredDeletions.decodeResult(result, query)
-                      : result.value();
-              return Map.entry(result.position(), deletion);
-            }),
-        result ->
-            new DeleteRangeResponse(
-                result.getKey().value(),
-                result.getValue().deletedCount(),
-                ScanRequests.createNextRequest(request, result.getValue().nextQuery())));
+    return deletions
+        .runDeletion(
+            query.getLimit(),
+            request.partitionKey().length,
+            () -> current.runTransaction(options, function))
+        .exceptionallyCompose(failure -> recoverFromOtherLog(request, options, failure))
+        .thenApply(result ->
+            new DeletedPage(
+                result.position(),
+                result.isDuplicate()
+                    ? StoredDeletions.decodeResult(result, query)
+                    : result.value()));
   }
 
   CompletionStage<DeleteIdempotencyKeysResponse> deleteIdempotencyKeys(

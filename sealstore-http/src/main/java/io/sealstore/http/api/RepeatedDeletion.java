@@ -13,6 +13,7 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.SortKeyRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,33 @@ final class RepeatedDeletion {
   /** The scanned values are discarded page by page. */
   private static final int PAGE_BYTES = 1 << 20;
 
-  record Page(int recordCount, ScanQuery coveredRange, Optional<ScanQuery> nextQuery) {}
+  /** The counted records of {@code query} that precede {@code nextQuery}. */
+  record Page(ScanQuery query, List<Key> keys, Optional<ScanQuery> nextQuery) {
+    ScanQuery getCoveredRange() {
+      return nextQuery
+          .map(rest ->
+              query.isReverse()
+                  ? query.withRange(rest.getTo(), query.getTo())
+                  : query.withRange(query.getFrom(), rest.getFrom()))
+          .orElse(query);
+    }
+
+    /** Returns this page without {@code rest}, which is the end of its covered range. */
+    Page excludeRange(ScanQuery rest) {
+      ScanQuery next =
+          query.isReverse()
+              ? query.withRange(query.getFrom(), rest.getTo())
+              : query.withRange(rest.getFrom(), query.getTo());
+      var excludedRange = new SortKeyRange(next.getFrom(), next.getTo());
+      return new Page(
+          query,
+          keys.stream()
+              .filter(
+                  key -> !excludedRange.contains(key.getSortKeyBytes(), 0, key.getSortKeySize()))
+              .toList(),
+          Optional.of(next));
+    }
+  }
 
   private final SnapshotClient client;
   private final TransactionOptions options;
@@ -64,8 +91,8 @@ final class RepeatedDeletion {
         .thenApply(result -> {
           ScanPage page = result.value();
           return new Page(
-              (int) page.records().stream().filter(this::isCounted).count(),
-              page.nextQuery().map(rest -> getRangeBefore(query, rest)).orElse(query),
+              query,
+              page.records().stream().filter(this::isCounted).map(VersionedRecord::key).toList(),
               page.nextQuery());
         });
   }
@@ -89,7 +116,7 @@ final class RepeatedDeletion {
   private CompletionStage<Long> addRecordCount(long count, ScanQuery query) {
     return readPage(query)
         .thenCompose(page -> {
-          long total = count + page.recordCount();
+          long total = count + page.keys().size();
           return page.nextQuery()
               .map(rest -> addRecordCount(total, rest))
               .orElseGet(() -> CompletableFuture.completedStage(total));
@@ -99,11 +126,5 @@ final class RepeatedDeletion {
   private boolean isCounted(VersionedRecord record) {
     return record.version() <= maxVersion
         && !IdempotencyRecord.isFence(record.key(), record.value());
-  }
-
-  private static ScanQuery getRangeBefore(ScanQuery query, ScanQuery rest) {
-    return query.isReverse()
-        ? query.withRange(rest.getTo(), query.getTo())
-        : query.withRange(query.getFrom(), rest.getFrom());
   }
 }
