@@ -4,7 +4,7 @@ import json
 import zlib
 
 from ._errors import NotAppliedError, OutcomeUnknownError
-from ._gateways import TRANSIENT_REASONS, Deadline, Gateways, is_single_copy_refusal
+from ._gateways import Deadline, Gateways, is_gateway_failure, is_single_copy_refusal
 from ._values import IdempotencyKey, Json, encode_idempotency_key
 
 # The id of a request with a deadline is its key's fields, so it exists even if no gateway has answered.
@@ -32,7 +32,7 @@ class Call:
             try:
                 return self._send_commit(request | self.encode_key() | {"transactionId": transaction_id})
             except NotAppliedError as error:
-                if error.reason not in TRANSIENT_REASONS or error.retry is not None:
+                if not is_gateway_failure(error):
                     raise
                 self.deadline.wait_for_retry(error)
 

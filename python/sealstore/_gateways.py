@@ -246,7 +246,9 @@ class Gateways:
 
 def is_gateway_failure(error: NotAppliedError | OutcomeUnknownError) -> bool:
     """Returns whether another gateway, or the same one later, could give another answer."""
-    return error.reason in TRANSIENT_REASONS if isinstance(error, NotAppliedError) else not error.is_forgotten
+    if isinstance(error, NotAppliedError):
+        return error.reason in TRANSIENT_REASONS and error.retry is None
+    return not error.is_forgotten
 
 
 def is_single_copy_refusal(error: NotAppliedError) -> bool:

@@ -6,7 +6,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
 from unittest import mock
 
 from sealstore import Client, IdempotencyKey, Key, NotAppliedError
@@ -131,6 +131,25 @@ class ContentionTest(unittest.TestCase):
             operation, body = send_once.call_args.args[:2]
             self.assertEqual(operation, "rollback")
             self.assertIsNotNone(body["options"]["retryToken"])
+
+    def test_reserves_turn_in_queue_that_outlasts_one_request(self):
+        gateways = self.client._gateways
+        send_once = gateways.send_once
+
+        def refuse_without_turn(operation, body, *arguments):
+            if operation == "retry":
+                return {"retryToken": "granted", "queued": False, "delayMillis": 0}
+            if operation == "commit" and body["options"]["retryToken"] != "granted":
+                retry = {"retryToken": "waiting", "queued": True, "delayMillis": 0}
+                raise NotAppliedError("overloaded", "the queue is too long", self.hot_key, retry)
+            return send_once(operation, body | {"options": {}}, *arguments)
+
+        deadline = datetime.now(timezone.utc) + timedelta(hours=1)
+        for key in (None, IdempotencyKey(self.partition), IdempotencyKey(self.partition + "/deadline", deadline=deadline)):
+            with mock.patch.object(gateways, "send_once", refuse_without_turn):
+                self.client.run_transaction(lambda tx: tx.put(self.hot_key, str(key)), idempotency_key=key, timeout_seconds=20)
+
+            self.assertEqual(self.client.get_records([self.hot_key])[0].value.decode(), str(key))
 
     def test_refuses_invalid_reservation(self):
         for body in ({}, {"reservationId": "0"}, {"reservationId": "1", "attemptMillis": -1}):
