@@ -78,7 +78,7 @@ active proctype close_and_repeat() {
           CHECK(denial_is_true, firstVersion == 0);
           deniedMask = coveredMask;
           break
-       :: logTime >= limit -> goto finished /* forgotten */
+       :: logTime >= limit -> goto forgotten
        :: else
        fi
      }
@@ -95,6 +95,17 @@ active proctype close_and_repeat() {
        commit_key()
     :: else
     fi
+  }
+  goto finished;
+forgotten:
+  atomic { /* The calls have no limit, so they need a fence without one. */
+#ifndef MUTANT_RULE_9_FORGETS_WITHOUT_FENCE
+    if
+    :: IS_USED -> goto finished
+    :: else -> endPosition++; writePosition = endPosition
+    fi;
+#endif
+    deniedMask = coveredMask
   }
 finished:
   skip

@@ -6,22 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
+import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Several clients send one request whose idempotency key has a deadline. */
 class DeadlineKeyScenarioTest {
   private static final Key SOLD = Key.of("sold", "event");
+  private static final Key SEAT = Key.of("seat", "17");
   private static final Duration TIME_TO_DEADLINE = Duration.ofSeconds(20);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
   private static final byte[] SOLD_OUT = {7};
@@ -160,6 +165,70 @@ class DeadlineKeyScenarioTest {
     cluster.waitForResult(
         sellTicket(second, options.withIdempotencyKey(key), /* isConditional= */ true));
     assertThat(awaitUnknown(second.resolveOutcome(options, keyId)).isForgotten()).isTrue();
+  }
+
+  @Test
+  void forgetsAttemptThatConflictsWithOwnCommitAfterDeadline() {
+    Position snapshot = cluster.waitForResult(first.runReadOnly(tx -> tx.get(SEAT))).position();
+    Supplier<CompletableFuture<?>> attempt =
+        () ->
+            SnapshotClient.of(second)
+                .commitAttempt(
+                    options,
+                    /* transactionId= */ null,
+                    first.getLogId(),
+                    Contention.NO_RESERVATION,
+                    List.of(Precondition.ofUnchangedKey(SEAT, snapshot)),
+                    writes -> writes.put(SEAT, SOLD_OUT));
+    cluster.waitForResult(attempt.get());
+    cluster.runFor(TIME_TO_DEADLINE.plusSeconds(2));
+
+    assertThat(awaitUnknown(attempt.get()).isForgotten()).isTrue();
+  }
+
+  @Test
+  void forgetsRepeatWhoseKeyExpiresAfterItsTransactionId() {
+    IdempotencyKey key =
+        IdempotencyKey.of("payment").withLifetime(Duration.ofSeconds(5)).withoutRepeatTracking();
+    String keyId = cluster.waitForResult(first.createKeyId(options.withIdempotencyKey(key)));
+    cluster.waitForResult(
+        sellTicket(first, options.withIdempotencyKey(key), /* isConditional= */ true));
+    String repeatId = cluster.waitForResult(second.createTransactionId(TransactionOptions.DEFAULT));
+    cluster.runFor(Duration.ofSeconds(7));
+
+    var repeat =
+        second.commitConditionally(
+            options.withIdempotencyKey(key.withKeyId(keyId)),
+            repeatId,
+            List.of(),
+            DeadlineKeyScenarioTest::addSale);
+
+    assertThat(awaitUnknown(repeat).isForgotten()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsNoDelayedFirstCallOfForgottenRequest(boolean isLookup) {
+    IdempotencyKey key =
+        IdempotencyKey.of("payment").withLifetime(Duration.ofSeconds(5)).withoutRepeatTracking();
+    String keyId = cluster.waitForResult(first.createKeyId(options.withIdempotencyKey(key)));
+    String firstId = cluster.waitForResult(first.createTransactionId(TransactionOptions.DEFAULT));
+    cluster.runFor(Duration.ofSeconds(7));
+    CompletableFuture<?> repeat =
+        isLookup
+            ? second.resolveOutcome(options, keyId)
+            : sellTicket(
+                second,
+                options.withIdempotencyKey(key.withKeyId(keyId)),
+                /* isConditional= */ true);
+    assertThat(awaitUnknown(repeat).isForgotten()).isTrue();
+
+    var firstCall =
+        first.commitConditionally(
+            options.withIdempotencyKey(key), firstId, List.of(), DeadlineKeyScenarioTest::addSale);
+
+    assertThat(awaitFailure(firstCall)).isInstanceOf(NotAppliedException.class);
+    assertThat(countSales()).isZero();
   }
 
   @Test

@@ -300,8 +300,10 @@ final class ConditionalCommit implements Commit.Listener {
       String detail =
           "a call with the same idempotency key has ended without a commit; use a new id";
       var failure = new NotAppliedException(Reason.CANCELLED, null, detail);
-      if (record.isPresent() || (keyedCall != null && keyedCall.key.storesRefusal())) {
-        handleFailure(failure); // Closing the key replaces a stored fence.
+      KeyedCall<?> call = requireNonNull(keyedCall);
+      if (record.isPresent() || call.key.storesRefusal() || call.getRequestKey().hasDeadline()) {
+        // Closing the key replaces a stored fence, and distinguishes its expiry from a fence.
+        handleFailure(failure);
       } else {
         // That fence has cancelled the earlier ids too, and another would cancel later ones.
         contender.abandonTurn();

@@ -11,12 +11,16 @@ import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.RequestKey;
 import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.Validity;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a {@link CloseKeyRequest} until the log has decided it. A failure is a {@link
  * NotAppliedException}, although the key may have been closed.
+ *
+ * <p>The first call of a key with a lifetime has no limit, so it can still commit when its repeats
+ * no longer can. Such a request is forgotten only after a fence without a limit.
  */
 final class KeyClosure extends Request {
   private final Session session;
@@ -25,6 +29,9 @@ final class KeyClosure extends Request {
   private final Consumer<CloseKeyReply> onDecision;
   private final Consumer<NotAppliedException> onFailure;
   private @Nullable TransactionId id;
+
+  /** The decision, while the fence without a limit is being sent. */
+  private @Nullable CloseKeyReply forgottenReply;
 
   /** Writes a fence if {@code refusal} is null. */
   KeyClosure(
@@ -48,7 +55,13 @@ final class KeyClosure extends Request {
   protected ClientMessage createMessage(long requestId) {
     releaseSlot();
     id = session.acquireTransactionId();
-    return new CloseKeyRequest(requestId, priority, id, key, refusal);
+    if (forgottenReply == null) {
+      return new CloseKeyRequest(requestId, priority, id, key, refusal);
+    }
+    var unlimitedKey =
+        new RequestKey(
+            key.name(), key.lifetimeMillis(), Validity.NEVER, /* firstCallPosition= */ 0);
+    return new CloseKeyRequest(requestId, priority, id, unlimitedKey, new byte[0]);
   }
 
   /** The restore may bring the key's outcome. */
@@ -63,9 +76,12 @@ final class KeyClosure extends Request {
     releaseSlot();
     if (reply.status() == Status.UNDECIDED) {
       session.dispatcher.resendAfterBackoff(this);
+    } else if (reply.status() == Status.FORGOTTEN && key.hasLifetime()) {
+      forgottenReply = reply;
+      session.dispatcher.submitRequest(this);
     } else {
       session.advanceKnownPosition(reply.position());
-      onDecision.accept(reply);
+      onDecision.accept(forgottenReply == null ? reply : forgottenReply);
     }
   }
 

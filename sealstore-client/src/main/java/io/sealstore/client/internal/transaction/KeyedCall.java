@@ -118,7 +118,11 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
 
   /** Returns the key with the deadline that the call's next record must have. */
   RequestKey getRequestKey() {
-    return (trackedCall == null ? keyId : trackedCall.getKeyId()).key();
+    return getCurrentKeyId().key();
+  }
+
+  private KeyId getCurrentKeyId() {
+    return trackedCall == null ? keyId : trackedCall.getKeyId();
   }
 
   /** A caller that has completed its future may have resolved the key, so no record may follow. */
@@ -154,6 +158,21 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
 
   /** Ends a call whose last record was aborted because the request had ended. */
   void handlePastDeadline() {
+    if (keyId.key().hasLifetime()) {
+      sendClosure(
+          null,
+          reply -> reportEndOfRequest(),
+          failure ->
+              reportUnknownOutcome(
+                  getCurrentKeyId().formatId(),
+                  String.valueOf(failure.getMessage()),
+                  /* isForgotten= */ false));
+    } else {
+      reportEndOfRequest();
+    }
+  }
+
+  private void reportEndOfRequest() {
     if (trackedCall == null) {
       reportUnknownOutcome(formatKeyId(), keyId.describeEnd(), /* isForgotten= */ true);
     } else {
@@ -181,10 +200,17 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     }
   }
 
-  /** Ends a call that is one attempt of its caller's transaction, and leaves the key unused. */
+  /**
+   * Ends a call that is one attempt of its caller's transaction, and leaves the key unused. After
+   * the deadline, the attempt may have lost to the request's own commit, so a fence must commit.
+   */
   void failAttempt(RuntimeException failure) {
-    isRefusalFinal = true;
-    reportFailure(failure);
+    Runnable onClosed =
+        () -> {
+          isRefusalFinal = true;
+          reportFailure(failure);
+        };
+    closeKey(null, onClosed, this::reportFailure);
   }
 
   /** Runs {@code report} once no earlier commit with the key can apply, unless one has. */
@@ -214,7 +240,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
         refusal,
         reply -> {
           if (reply.status() == Status.FORGOTTEN) {
-            handlePastDeadline();
+            reportEndOfRequest();
           } else if (reply.status() == Status.CLOSED
               // An earlier copy, whose reply was lost, may have stored it.
               || (refusal != null

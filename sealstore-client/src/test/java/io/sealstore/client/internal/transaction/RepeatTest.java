@@ -185,6 +185,7 @@ class RepeatTest {
     cluster.answerCommit(verdict, 0, /* isFromLog= */ true);
     if (isKeyExpired) {
       cluster.answerClosure(Status.FORGOTTEN, ABSENT);
+      cluster.acceptFence();
     } else {
       cluster.refuseRequest(CloseKeyRequest.class, Refusal.Reason.INVALID_REQUEST);
     }
@@ -210,6 +211,7 @@ class RepeatTest {
     var repeat = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
     CloseKeyRequest closure = cluster.answerClosure(Status.FORGOTTEN, ABSENT);
+    cluster.acceptFence();
     var newRequest = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
     cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
     TransactionRecord record = cluster.acceptCommit().transaction();
@@ -229,6 +231,7 @@ class RepeatTest {
         cluster.client.runTransaction(OPTIONS.withIdempotencyKey(key), RepeatTest::sellFreeSeat);
     cluster.answerCommit(Verdict.UNKNOWN, 0, /* isFromLog= */ true);
     cluster.answerClosure(Status.FORGOTTEN, ABSENT);
+    cluster.acceptFence();
 
     assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten()).isTrue();
   }
