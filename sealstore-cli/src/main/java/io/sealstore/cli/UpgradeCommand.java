@@ -45,7 +45,7 @@ final class UpgradeCommand {
     @Option(
         names = "--lost",
         paramLabel = "ID",
-        description = "Continue without the directory of this node, which no longer exists.")
+        description = "Continue without the directory of this node, which is empty or lost.")
     List<String> lostNodeIds = new ArrayList<>();
 
     @Mixin OutputOption output;
@@ -63,9 +63,9 @@ final class UpgradeCommand {
       if (!result.missingNodes().isEmpty()) {
         return """
         No data directory was changed, because those of nodes=%s must be compared first:
-        1. Run this command with --reports DIR on every host. If it finds no directory of a node there, add --node ID.
+        1. Run this command with --reports DIR on every host.
         2. Copy the files of each host's DIR to all other hosts.
-        3. Run it again on every host. Add --lost ID for each node whose disk no longer exists.\
+        3. Run it again on every host. Add --lost ID for each node whose directory is empty or no longer exists.\
         """
             .formatted(result.missingNodes());
       }

@@ -123,6 +123,24 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     checkRefusal("nodes=[node-2] belong to its log");
   }
 
+  /** The former layout names no current directory, and the two logs share no position. */
+  @Test
+  void refusesHigherFormerLayoutOfOtherHosts() throws IOException {
+    createClusterOfHosts("node-2", "node-3", "node-4");
+    runFormerLog(/* epochCount= */ 5);
+    cluster.putRecords(FormerLogs.TABLE, 10 * RECORD_COUNT);
+    cluster.trimLog(10 * RECORD_COUNT);
+    cluster.runFor(SETTLING_DURATION);
+    cluster.convertToVersion2();
+    SimulatedDirectory formerDirectory = cluster.getNode("node-2").getDirectory().createCopy();
+    createClusterOfThreeHosts();
+    formerDirectories.put(cluster.getNode("node-2"), formerDirectory);
+    runCurrentLog();
+    mountFormerDirectories();
+
+    checkRefusal("may hold another log");
+  }
+
   @Test
   void refusesTwoFormerLayoutServersThatCurrentLogHasReplaced() throws IOException {
     replaceCluster(createSpec(/* spareCount= */ 2));
@@ -337,6 +355,7 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     startFormerNodes();
 
     assertThat(simulation.getPathCounts()).containsKey("node_failed_incarnations");
+    assertThat(formerDirectories.keySet()).noneMatch(UpgradeScenario::hasOpenedDisk);
     emptyFormerDirectories();
     checkRecords(cluster);
   }

@@ -55,11 +55,13 @@ abstract class UpgradeScenario {
   }
 
   void createClusterOfThreeHosts() {
+    createClusterOfHosts("node-0", "node-1", "node-2");
+  }
+
+  void createClusterOfHosts(String... nodeIds) {
     ClusterSpec spec = createSpec(/* spareCount= */ 0);
     List<Topology.Node> nodes =
-        Stream.of("node-0", "node-1", "node-2")
-            .map(id -> new Topology.Node(id, List.of(Role.values()), id, 0))
-            .toList();
+        Stream.of(nodeIds).map(id -> new Topology.Node(id, List.of(Role.values()), id, 0)).toList();
     replaceCluster(spec.withTopology(new Topology(spec.topology().clusterId(), 1, 1, 1, nodes)));
   }
 

@@ -256,6 +256,27 @@ class UpgradeScenarioTest extends UpgradeScenario {
     cluster.putRecords(TABLE, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"layout-0, layout-1, layout", "storage-0, storage-1, storage.state"})
+  void keepsFilesThatAreUnreadableOnTwoMembers(String nodeId, String otherId, String fileName)
+      throws IOException {
+    createUntrimmedCluster();
+    runCurrentLog();
+    cluster.convertToVersion2();
+    cluster.adoptDirectories();
+    List<SimulatedDirectory> directories =
+        Stream.of(nodeId, otherId).map(id -> cluster.getNode(id).getDirectory()).toList();
+    directories.forEach(directory -> directory.makeFileUnreadable(fileName));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(directories).allMatch(directory -> directory.listFiles().contains(fileName));
+    directories.forEach(SimulatedDirectory::endReadErrors);
+    assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+    checkRecords(cluster);
+  }
+
   /** The last version stops during a failover, and the first starts of this one lose power. */
   @Test
   void upgradesRandomClusters() throws IOException {

@@ -1,6 +1,7 @@
 package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.client.config.ClusterConfig;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** {@code sealstore upgrade adopt} on the data directories of released versions. */
@@ -73,8 +76,9 @@ class AdoptionTest {
     runAdopt(directory, "--node", "storage-99").assertFailure("storage-99");
   }
 
-  @Test
-  void givesSameLogIdOnHostsThatExchangeReports() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesSameLogIdOnHostsThatExchangeReports(boolean hasUnusedDirectories) throws Exception {
     extractSample("2-released");
     List<NodeConfig> nodes = ClusterConfig.load(cluster.getClusterFile()).nodes();
     List<Path> hosts = new ArrayList<>();
@@ -90,6 +94,11 @@ class AdoptionTest {
     }
     Map<Path, Integer> hashes = hashDataFiles();
     assertThat(runAdopt(hosts.getFirst()).output()).contains("--reports");
+    for (NodeConfig node : hasUnusedDirectories ? nodes : List.<NodeConfig>of()) {
+      for (Path host : hosts) {
+        Files.createDirectories(host.resolve(node.dataDirectory()));
+      }
+    }
     Path allReports = Files.createDirectory(otherDirectory.resolve("reports"));
     for (Path host : hosts) {
       Path reports = host.resolve("reports");
@@ -131,6 +140,23 @@ class AdoptionTest {
     runCommand(cluster.getStartArguments()).assertFailure("Nothing was changed");
 
     assertThat(hashDataFiles()).isEqualTo(hashes);
+  }
+
+  @Test
+  void refusesReportsFromBeforeLastRunOfNodes() throws Exception {
+    var _ = FormatSample.extractArchive("2-released", otherDirectory);
+    Path reports = otherDirectory.resolve("reports");
+    extractSample("2-upgraded-to-3");
+    Files.copy(cluster.getClusterFile(), otherDirectory.resolve("cluster.toml"), REPLACE_EXISTING);
+    runAdopt(otherDirectory, "--reports", reports).assertSuccess();
+    Map<Path, Integer> hashes = hashDataFiles();
+
+    runAdopt(directory, "--reports", reports).assertFailure("Delete all reports");
+
+    assertThat(hashDataFiles()).isEqualTo(hashes);
+    Directories.deleteRecursively(reports);
+    assertThat(runAdopt(directory, "--reports", reports).assertSuccess()).contains("Adopted");
+    assertThat(runAdopt(directory, "--reports", reports).assertSuccess()).contains("already have");
   }
 
   @Test

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Decides whether the data directories of a cluster are of one log, and which id it has (rule 15).
@@ -63,15 +65,12 @@ public final class AdoptionPlan {
         .forEach(report -> provenNodeIds.add(report.getNodeId()));
     long highestEpoch =
         proposals.stream().mapToLong(Layout::epoch).reduce(newest.epoch(), Math::max);
-    for (DirectoryReport report : reports) {
-      Optional<String> contradiction =
-          findContradiction(report, highestEpoch).or(() -> findDifferentEntry(report, reports));
-      if (contradiction.isPresent()) {
-        throw new IncompatibleDiskException(
-            ("the data directory of node=%s %s. The newest layout has epoch=%s, and the directories of nodes=%s belong to its log."
-                    + " Nothing was changed. Move aside the directories that are old copies, damaged, or from before the cluster was created anew, create empty ones in their place, and repeat the command")
-                .formatted(report.getNodeId(), contradiction.get(), layout.epoch(), provenNodeIds));
-      }
+    checkReports(
+        reports,
+        report ->
+            findContradiction(report, highestEpoch).or(() -> findDifferentEntry(report, reports)));
+    if (!hasProvenQuorum(reports)) {
+      checkReports(reports, this::findCompetingLog);
     }
   }
 
@@ -130,6 +129,19 @@ public final class AdoptionPlan {
                     || member.entries().sharesUniqueEntry(report.entries()));
   }
 
+  private void checkReports(
+      List<DirectoryReport> reports, Function<DirectoryReport, Optional<String>> rule) {
+    for (DirectoryReport report : reports) {
+      Optional<String> contradiction = rule.apply(report);
+      if (contradiction.isPresent()) {
+        throw new IncompatibleDiskException(
+            ("the data directory of node=%s %s. The newest layout has epoch=%s, and the directories of nodes=%s belong to its log."
+                    + " Nothing was changed. Either side can be the wrong one. Move aside the directories that are old copies, damaged, or from before the cluster was created anew, and repeat 'upgrade adopt' with --lost ID for each")
+                .formatted(report.getNodeId(), contradiction.get(), layout.epoch(), provenNodeIds));
+      }
+    }
+  }
+
   private Optional<String> findContradiction(DirectoryReport report, long highestEpoch) {
     if (report.hasLogId() && report.logId() != logId) {
       return Optional.of("has logId=%016x instead of logId=%016x".formatted(report.logId(), logId));
@@ -163,6 +175,27 @@ public final class AdoptionPlan {
     }
     return report.entries().hasReadError()
         ? Optional.of("has unreadable log files, and nothing else shows its log")
+        : Optional.empty();
+  }
+
+  /**
+   * Up to f directories of a group can be of a former log, whose layout can be the newest and name
+   * no other directory. So an unproven one loses its state only to a log that has more than f.
+   */
+  private boolean hasProvenQuorum(List<DirectoryReport> reports) {
+    int tolerance =
+        reports.stream()
+            .mapToInt(report -> report.acceptor().layout().tolerance())
+            .max()
+            .orElseThrow();
+    return Stream.concat(Stream.of(layout.layoutServers()), layout.stripes().stream())
+        .anyMatch(group ->
+            group.getNodeIds().stream().filter(provenNodeIds::contains).count() > tolerance);
+  }
+
+  private Optional<String> findCompetingLog(DirectoryReport report) {
+    return report.needsAdoption() && !provenNodeIds.contains(report.getNodeId())
+        ? Optional.of("may hold another log, and no group of the newest layout has a quorum")
         : Optional.empty();
   }
 

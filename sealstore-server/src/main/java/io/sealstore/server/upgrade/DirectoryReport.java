@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.server.identity.OwnerFile;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
@@ -36,6 +37,16 @@ public record DirectoryReport(
 
   public boolean needsAdoption() {
     return logId == LogIds.LEGACY;
+  }
+
+  /**
+   * Returns whether no node has run on the directory since {@code earlier}, as far as it can affect
+   * an adoption. It compares only values that an adoption keeps.
+   */
+  public boolean isUnchangedSince(DirectoryReport earlier) {
+    return Arrays.equals(acceptor.startRecords(), earlier.acceptor.startRecords())
+        && storage.state().sealRecords().equals(earlier.storage.state().sealRecords())
+        && entries.highestOffset() == earlier.entries.highestOffset();
   }
 
   boolean hasLogId() {

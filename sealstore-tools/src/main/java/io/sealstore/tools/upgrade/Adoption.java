@@ -148,9 +148,12 @@ public final class Adoption implements Closeable {
     return isLossTolerated(missingIds) ? List.of() : missingIds;
   }
 
+  private boolean isOnlyHost() {
+    return config.usesOneHost() && reportFiles == null;
+  }
+
   private boolean isLossTolerated(List<String> lostIds) {
-    return config.usesOneHost()
-        && reportFiles == null
+    return isOnlyHost()
         && Stream.of(Role.LAYOUT, Role.STORAGE)
             .allMatch(role ->
                 lostIds.stream().filter(id -> config.getNode(id).hasRole(role)).count()
@@ -200,13 +203,18 @@ public final class Adoption implements Closeable {
     }
   }
 
-  /** Nodes on different hosts can have the same path. The files then say whose directory it is. */
+  /**
+   * Nodes on different hosts can have the same path, and a host can have an unused directory at the
+   * path of another host's node. The files then say whose directory it is.
+   */
   private boolean hasDirectory(String nodeId) throws IOException {
     Path path = getPath(nodeId);
     if (Files.notExists(path)) {
       return false;
     }
-    if (config.nodes().stream().filter(node -> getPath(node.id()).equals(path)).count() == 1) {
+    boolean isPathUnique =
+        config.nodes().stream().filter(node -> getPath(node.id()).equals(path)).count() == 1;
+    if (isPathUnique && (isOnlyHost() || FileDisk.hasBeenUsed(path))) {
       return true;
     }
     try {

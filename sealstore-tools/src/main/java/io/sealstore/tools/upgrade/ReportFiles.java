@@ -14,7 +14,13 @@ record ReportFiles(Path directory) {
   /** Reports are temporary, so no earlier version is read. */
   private static final int FORMAT_VERSION = 1;
 
+  /** Keeps an outdated report, as the only sign that those of the other hosts are outdated too. */
   void writeReport(DirectoryReport report) throws IOException {
+    if (!readReport(report.owner()).map(report::isUnchangedSince).orElse(true)) {
+      throw new IOException(
+          "the data directory has changed since report=%s was written. Delete all reports on every host, and start again"
+              .formatted(getPath(report.owner())));
+    }
     DurableFiles.createPublicDirectories(directory);
     DurableFiles.replacePublicFile(
         getPath(report.owner()), createEnvelope(report.owner()).encode(report));
