@@ -89,6 +89,7 @@ public final class NodeRoles {
     var gateway = new Gateway(context, settings.gateway());
     guard.setGatewayBarrier(gateway.getBarrier());
     var _ = new RequestGate(context, new WitnessService(context, gateway.getBarrier()));
+    gateway.addDuplicateFilter();
     return gateway;
   }
 

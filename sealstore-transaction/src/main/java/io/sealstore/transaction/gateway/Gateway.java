@@ -101,6 +101,19 @@ public final class Gateway {
     return barrier;
   }
 
+  /**
+   * Rule 9: of a commit that the network has duplicated, one copy could be refused while the other
+   * commits. Must follow every filter that refuses requests, so that this one runs before it.
+   */
+  public void addDuplicateFilter() {
+    for (Class<?> type : List.of(CommitRequest.class, CloseKeyRequest.class)) {
+      environment.addMessageFilter(
+          type,
+          (client, request) ->
+              admission.getSession(client).isNewCommit(((ClientMessage) request).requestId()));
+    }
+  }
+
   private void updateAvailability() {
     if (health.isStopping) {
       admission.setUnavailableDetail("the gateway is stopping");
@@ -206,10 +219,6 @@ public final class Gateway {
 
   private void handleCommitRequest(Peer client, CommitRequest request) {
     ClientSession session = admission.getSession(client);
-    // Rule 9: a duplicate that the network made could be refused while the original commits.
-    if (!session.isNewCommit(request.requestId())) {
-      return;
-    }
     if (request.transaction().isPurge() || request.transaction().isPin()) {
       client.send(
           new Refusal(
@@ -284,10 +293,6 @@ public final class Gateway {
 
   private void handleCloseKeyRequest(Peer client, CloseKeyRequest request) {
     ClientSession session = admission.getSession(client);
-    // A duplicate that the network made would append a different record under the same id.
-    if (!session.isNewCommit(request.requestId())) {
-      return;
-    }
     long sizeBytes =
         AdmissionControl.getKeyBytes(request.key().createRecordKey()) + request.refusal().length;
     ClientCall call =

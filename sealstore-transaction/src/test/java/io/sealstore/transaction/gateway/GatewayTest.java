@@ -110,7 +110,7 @@ class GatewayTest {
     log.addMessageHandler(GrantRequest.class, (_, request) -> grantRequests.add(request));
     log.addMessageHandler(Write.class, (_, write) -> writes.add(write));
     var context = NodeContext.create(gateway, new Topology("test", 0, 1, 2, nodes));
-    new Gateway(context, GatewaySettings.DEFAULT);
+    new Gateway(context, GatewaySettings.DEFAULT).addDuplicateFilter();
     var group = new Group(List.of(new Member("log", 1)));
     context
         .layouts()
