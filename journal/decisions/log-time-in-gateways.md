@@ -50,6 +50,7 @@ A gateway cannot check `validUntil`, because a read set has only hashes. A clien
 - **A pin that its holder's record did not name lasted its full 2 s.** I had judged that harmless. In the simulator it kept a newer record, on which another
   transaction aborted every 3.5 ms, each time with a new pin, until the table of 256 evicted those of all other holders. The gateway now ends such a pin,
   and delays by 100 ms a commit whose `validUntil` had passed at its snapshot.
+- **A commit went on if the purge before it failed,** so the feed lost an expiry in 8 of 3,000 seeds. It is now refused, and its client sends it again.
 
 ## Cost
 

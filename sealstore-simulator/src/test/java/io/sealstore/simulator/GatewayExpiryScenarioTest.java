@@ -13,6 +13,7 @@ import io.sealstore.client.ChangePage;
 import io.sealstore.client.Precondition;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -77,11 +78,26 @@ class GatewayExpiryScenarioTest {
     purges.releaseMessages();
     cluster.runFor(DELAY);
 
-    assertThat(readFeed(start).transactions())
-        .flatMap(transaction -> transaction.changes())
-        .map(Change::isExpired)
-        .containsExactly(true, false);
+    assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
     assertThat(hasRecord(HOLD)).isTrue();
+  }
+
+  @Test
+  void reportsExpiryBeforeOverwriteWhileReadersDoNotAnswer() {
+    holdPurges(cluster);
+    Position start = putHold();
+    cluster.runFor(DELAY);
+    MessageRule commits = cluster.holdMessages(CommitRequest.class);
+    var overwrite = client.runTransaction(tx -> tx.get(HOLD).thenRun(() -> tx.put(HOLD, VALUE)));
+    cluster.runFor(Duration.ofMillis(50));
+
+    MessageRule reads = cluster.holdMessages(ShardRead.class);
+    commits.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(4));
+    reads.dropMessages();
+    cluster.waitForResult(overwrite);
+
+    assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
   }
 
   @Test
@@ -200,5 +216,16 @@ class GatewayExpiryScenarioTest {
             DELAY,
             DEFAULT.timeout()));
     return reservation;
+  }
+
+  private List<Change> listChanges(Position after) {
+    List<Change> changes = new ArrayList<>();
+    for (Position position = after;
+        position.getOffset() < cluster.getLogOracle().getEndOffset() - 1; ) {
+      ChangePage page = readFeed(position);
+      page.transactions().forEach(transaction -> changes.addAll(transaction.changes()));
+      position = page.resumePosition();
+    }
+    return changes;
   }
 }

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.PurgeRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
@@ -47,8 +48,8 @@ final class Purger {
   }
 
   /**
-   * Purges the expired records that {@code record} would overwrite, and then runs {@code onEnd}. It
-   * does so after a failure too, because no commit depends on a purge.
+   * Purges the expired records that {@code record} would overwrite, and then runs {@code onEnd}. If
+   * that fails, it refuses {@code call}, because the feed would never report the expiry.
    */
   void purgeWrittenKeys(
       ClientCall call, Priority priority, TransactionRecord record, Runnable onEnd) {
@@ -107,7 +108,7 @@ final class Purger {
             if (reply instanceof ReadReply read) {
               purgeKeys(keys, read);
             } else {
-              onEnd.run();
+              call.sendReply(reply);
             }
           });
     }
@@ -129,13 +130,19 @@ final class Purger {
       }
       ClientCall step =
           call.createStep(reply -> {
-            if (reply instanceof CommitReply purge
-                && purge.outcome().verdict() == Verdict.CONFLICT
-                && ++attemptCount < MAX_ATTEMPT_COUNT) {
+            if (!(reply instanceof CommitReply purge)) {
+              call.sendReply(reply);
+            } else if (purge.outcome().verdict() == Verdict.COMMITTED) {
+              continueWithKeys(remainingKeys, read.snapshot(), /* conflictPosition= */ 0);
+            } else if (++attemptCount < MAX_ATTEMPT_COUNT) {
               remainingKeys.addAll(expiredKeys);
               continueWithKeys(remainingKeys, read.snapshot(), purge.outcome().position());
             } else {
-              continueWithKeys(remainingKeys, read.snapshot(), /* conflictPosition= */ 0);
+              call.sendReply(
+                  new Refusal(
+                      0,
+                      Refusal.Reason.UNAVAILABLE,
+                      "the expired records that the commit overwrites could not be purged"));
             }
           });
       appendPurge(step, read.snapshot(), expiredKeys);
