@@ -7,9 +7,13 @@ import io.sealstore.Key;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
+import io.sealstore.tools.chaos.ProxyNetwork;
+import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -84,6 +88,41 @@ class DiskDamageTest {
 
       assertRefusal(cluster);
       assertRefusal(cluster);
+    }
+  }
+
+  /** The two replicas that answer the seal first are a recovery quorum without an intact copy. */
+  @Test
+  void recoversFromDeclaredReplicaThatReturnsWithSlowerLink() throws Exception {
+    try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(1));
+        var network = cluster.startNodesWithProxies()) {
+      var processes = new LocalCluster(directory);
+      commitValues(cluster, "value-a");
+      processes.terminateNode("storage-3");
+      commitValues(cluster, "value-b", "value-c");
+      processes.terminateNode("storage-1");
+      processes.terminateNode("storage-2");
+      cluster.stopNodes().assertSuccess();
+      flipBit(findLogFile(cluster, cluster.getNode("storage-1"), "value-b"), "value-b");
+      for (NodeConfig node : ClusterConfig.load(cluster.getClusterFile()).nodes()) {
+        if (!node.id().equals("storage-2")) {
+          processes.launchNode(node.id());
+        }
+      }
+      cluster.waitUntilStatus(status -> getRemedies(status).contains("FILE storage-2'"));
+      cluster
+          .runSubcommand("declare-lost", "--timeout=10", "storage-2")
+          .assertFailure("sealstore:");
+      cluster.waitUntilStatus(status -> getRemedies(status).contains("original disks"));
+
+      network.addRule(
+          new ProxyNetwork.Rule(
+              (senderId, receiverId) -> List.of(senderId, receiverId).contains("storage-2"),
+              Duration.ofMillis(40)));
+      processes.launchNode("storage-2");
+
+      cluster.waitUntilStatus(status -> status.get("available").asBoolean());
+      assertValues(cluster, "value-a", "value-b", "value-c");
     }
   }
 
