@@ -41,6 +41,10 @@ log time can have been below the expiry time, and the purge.
 | A page of `deleteRange` had no `validUntil`, and committed on expired records | 20 of the first 127 seeds |
 | A holder whose pin kept nothing did not end it. One client that retried on a pinned record reached the limit of 256 pins in 1.8 s. | One scenario, because the model lacked that limit |
 | A jump of a gateway's monotonic clock gave a commit a time 10 s in the future | 1 of 300 seeds |
+| A transaction id got a second verdict, once a commit after its cancellation. In both traced runs, a request to close a key had used its slot before. | 3 of 3,000 seeds |
+| A commit overwrote an expired record that it had read, and the feed never reported the expiry | 8 of 3,000 seeds |
+| A gateway that was still starting refused a commit, and admitted a duplicate of that message later | 1 of 3,000 seeds |
+| After two files of one node were deleted, it refused to start as a log without an id | 1 of 3,000 seeds |
 | An abort by expiry named no key, and blamed a concurrent write | 2 of 25,000 calls on real processes |
 
 ## Wrong guesses

@@ -57,7 +57,7 @@ class RestoreClockTest {
       var sameVersion = Precondition.ofVersion(SEAT, lostPosition.value());
       assertRefusal(Reason.CONDITION_FAILED, () -> putSeat(client, "sold", List.of(sameVersion)));
       var unchanged = Precondition.ofUnchangedRange(ScanQuery.ofPartition(SEAT), lostPosition);
-      assertRefusal(Reason.CONDITION_FAILED, () -> putSeat(client, "sold", List.of(unchanged)));
+      assertRefusal(Reason.SNAPSHOT_TOO_OLD, () -> putSeat(client, "sold", List.of(unchanged)));
       assertThat(putSeat(client, "sold", List.of()).value()).isGreaterThan(lostPosition.value());
     }
   }
