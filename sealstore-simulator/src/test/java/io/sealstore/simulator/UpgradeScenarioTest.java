@@ -3,6 +3,8 @@ package io.sealstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.Key;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.disk.StateFile.UnreadableFileException;
 import io.sealstore.protocol.log.Group;
@@ -41,6 +43,22 @@ class UpgradeScenarioTest extends UpgradeScenario {
     long logId = cluster.adoptDirectories();
     checkRecords(cluster);
     assertThat(cluster.getLayout().logId()).isEqualTo(logId).isLessThan(LogIds.LEGACY);
+  }
+
+  @Test
+  void readsWithLogIdThatWasStoredBeforeAdoption() throws IOException {
+    runCurrentLog();
+    cluster.convertToVersion2();
+    cluster.adoptDirectories();
+    checkRecords(cluster);
+
+    var read =
+        cluster
+            .connectClient()
+            .createClientForLog(LogIds.LEGACY)
+            .runReadOnly(TransactionOptions.DEFAULT, tx -> tx.get(Key.of(TABLE, "absent")));
+
+    assertThat(cluster.waitForResult(read).value()).isEmpty();
   }
 
   @Test

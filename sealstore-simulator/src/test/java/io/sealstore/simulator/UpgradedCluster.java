@@ -163,7 +163,7 @@ final class UpgradedCluster implements AutoCloseable {
 
   /** Returns how many of the first {@code recordCount} records of {@code table} exist. */
   long countRecords(String table, int recordCount) {
-    AsyncSealstoreClient client = connectClient(topology.getNodeIds(Role.GATEWAY));
+    AsyncSealstoreClient client = connectClient();
     return IntStream.range(0, recordCount)
         .mapToObj(index -> Key.of(table, "record-" + index))
         .filter(key ->
@@ -246,13 +246,17 @@ final class UpgradedCluster implements AutoCloseable {
     }
   }
 
+  AsyncSealstoreClient connectClient() {
+    return connectClient(topology.getNodeIds(Role.GATEWAY));
+  }
+
   private AsyncSealstoreClient connectClient(List<String> gatewayIds) {
     return new SimulatedClient(
             simulation, network.addHost("client-" + clientCount++), gatewayIds, 0)
         .getApi();
   }
 
-  private <T> T waitForResult(CompletableFuture<T> future) {
+  <T> T waitForResult(CompletableFuture<T> future) {
     pollUntil(future::isDone);
     return future.join();
   }

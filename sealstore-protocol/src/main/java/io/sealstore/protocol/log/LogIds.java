@@ -29,6 +29,11 @@ public final class LogIds {
     return storedLogId == logId || (storedLogId == LEGACY && logId < LEGACY);
   }
 
+  /** Like {@link #areConflicting}, but allows for an adoption since {@code storedLogId}. */
+  public static boolean conflictsWithStoredId(long storedLogId, long logId) {
+    return areConflicting(storedLogId, logId) && !matchesStoredId(storedLogId, logId);
+  }
+
   /** Returns whether both ids name a log, but not the same. */
   public static boolean areConflicting(long firstLogId, long secondLogId) {
     return firstLogId != secondLogId && firstLogId != NONE && secondLogId != NONE;

@@ -346,9 +346,8 @@ public final class RequestDispatcher {
   }
 
   private boolean isInOtherLog(Request request) {
-    long requiredLogId = request.requester.getRequiredLogId();
-    return LogIds.areConflicting(requiredLogId, environment.getLogId())
-        && !LogIds.matchesStoredId(requiredLogId, environment.getLogId());
+    return LogIds.conflictsWithStoredId(
+        request.requester.getRequiredLogId(), environment.getLogId());
   }
 
   private static void failInOtherLog(Request request, Reason reason) {

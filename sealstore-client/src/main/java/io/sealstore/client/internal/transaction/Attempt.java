@@ -227,7 +227,7 @@ final class Attempt {
       return false;
     }
     Session session = transaction.getSession();
-    if (LogIds.areConflicting(session.getRequiredLogId(), session.environment.getLogId())) {
+    if (LogIds.conflictsWithStoredId(session.getRequiredLogId(), session.environment.getLogId())) {
       String detail =
           "logId="
               + session.getRequiredLogId()
