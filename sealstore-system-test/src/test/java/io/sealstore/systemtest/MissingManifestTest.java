@@ -34,4 +34,19 @@ class MissingManifestTest {
 
     target.runSubcommand("restore", "--from", series).assertFailure("manifest is missing");
   }
+
+  /** Version 0.3.0 marked the finished generations instead of the unfinished one. */
+  @Test
+  void skipsOnlyUnfinishedGenerationOfVersion3() throws Exception {
+    Files.createFile(series.resolve("generation-000000001/completed"));
+    Path marker = Files.createFile(series.resolve("generation-000000002/completed"));
+    Files.delete(series.resolve("generation-000000002/manifest"));
+    target.runSubcommand("restore", "--from", series).assertFailure("manifest is missing");
+
+    Files.delete(marker);
+
+    CommandResult.runCommand("verify-backup", "--from", series).assertSuccess();
+    target.runSubcommand("restore", "--from", series).assertSuccess();
+    target.runSubcommand("get", "seat", 1).assertSuccess();
+  }
 }

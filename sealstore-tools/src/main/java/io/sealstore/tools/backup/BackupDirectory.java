@@ -29,6 +29,9 @@ public record BackupDirectory(Path path) {
   private static final String LOCK_NAME = "backup.lock";
   private static final String UNFINISHED_MARKER_NAME = "unfinished";
 
+  /** The continuous backup of version 0.3.0 created it after a generation's first manifest. */
+  private static final String COMPLETED_MARKER_NAME = "completed";
+
   /** The manifest is lost permanently, unlike one whose read fails. */
   static final class DamagedManifestException extends IOException {
     private static final long serialVersionUID = 1;
@@ -107,6 +110,14 @@ public record BackupDirectory(Path path) {
     return hasManifest()
         || ((Files.exists(getCheckpointFile()) || Files.exists(getLogFile(0)))
             && !Files.exists(getUnfinishedMarker()));
+  }
+
+  boolean hasCompletedMarker() {
+    return Files.exists(path.resolve(COMPLETED_MARKER_NAME));
+  }
+
+  void deleteCompletedMarker() throws IOException {
+    DurableFiles.deleteFile(path.resolve(COMPLETED_MARKER_NAME));
   }
 
   /** Must precede the first file, so that an interrupted backup differs from a lost manifest. */

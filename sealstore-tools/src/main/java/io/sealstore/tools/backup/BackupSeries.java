@@ -156,9 +156,16 @@ public final class BackupSeries {
 
   /** None of the incomplete generations may be in use. */
   void deleteIncompleteGenerations() throws IOException {
+    List<BackupDirectory> completeDirectories = listCompleteDirectories();
     for (Path directory : listDirectories()) {
-      if (!new BackupDirectory(directory).isComplete()) {
+      if (!completeDirectories.contains(new BackupDirectory(directory))) {
         new BackupDirectory(directory).deleteDirectory();
+      }
+    }
+    // These markers would make a later generation that loses its manifest count as unfinished.
+    for (BackupDirectory directory : completeDirectories) {
+      if (isMarkedByVersion3(directory)) {
+        directory.deleteCompletedMarker();
       }
     }
   }
@@ -230,11 +237,20 @@ public final class BackupSeries {
     return directories.isEmpty() ? List.of(new BackupDirectory(path)) : directories;
   }
 
+  /** A series of version 0.3.0 marks its finished generations instead of the unfinished ones. */
   private List<BackupDirectory> listCompleteDirectories() throws IOException {
-    return listDirectories().stream()
-        .map(BackupDirectory::new)
+    List<BackupDirectory> directories =
+        listDirectories().stream().map(BackupDirectory::new).toList();
+    boolean isVersion3 = directories.stream().anyMatch(BackupSeries::isMarkedByVersion3);
+    return directories.stream()
         .filter(BackupDirectory::isComplete)
+        .filter(
+            directory -> !isVersion3 || directory.hasManifest() || directory.hasCompletedMarker())
         .toList();
+  }
+
+  private static boolean isMarkedByVersion3(BackupDirectory directory) {
+    return directory.hasManifest() && directory.hasCompletedMarker();
   }
 
   private List<Path> listDirectories() throws IOException {
