@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +68,33 @@ class ResetTimeTest {
 
       assertThat(resetTime(target)).isEqualTo(!isResetBeforeBackup);
       checkService(target, /* paymentCount= */ 2);
+    }
+  }
+
+  @Test
+  void restoresTimeAfterResetAndRefusesTimeBetweenJumpAndReset() throws Exception {
+    startClusterWithTimeAhead(0);
+    Path backup = directory.resolve("backup");
+    Instant beforeReset = Instant.now();
+    cluster.runSubcommand("backup", "--to", backup).assertSuccess();
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
+      target
+          .runSubcommand("restore", "--from", backup, "--time", beforeReset)
+          .assertFailure("restore to a position");
+      assertThat(resetTime(cluster)).isTrue();
+      cluster.runSubcommand("put", "seat", "1", "--value=included").assertSuccess();
+      Instant afterReset = Instant.now();
+      // A commit time can lag behind the clocks.
+      Thread.sleep(Duration.ofSeconds(1));
+      cluster.runSubcommand("put", "seat", "1", "--value=omitted").assertSuccess();
+      cluster.runSubcommand("backup", "--to", backup).assertSuccess();
+
+      target
+          .runSubcommand("restore", "--from", backup, "--time", beforeReset)
+          .assertFailure("restore to a position");
+      target.runSubcommand("restore", "--from", backup, "--time", afterReset).assertSuccess();
+
+      assertThat(target.runSubcommand("get", "seat", "1").assertSuccess()).contains("included");
     }
   }
 

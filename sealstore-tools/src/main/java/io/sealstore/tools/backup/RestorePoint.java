@@ -1,6 +1,5 @@
 package io.sealstore.tools.backup;
 
-import io.sealstore.Position;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.backup.BackupSeries.Generation;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
@@ -39,7 +38,20 @@ public record RestorePoint(
       throws IOException {
     Generation generation =
         findGeneration(generations, range -> range.containsTime(time), "time=" + time);
-    return findPosition(generations, findLastPosition(generation, time.toEpochMilli()));
+    var search = new TimeSearch(time.toEpochMilli());
+    for (Generation next :
+        generations.subList(generations.indexOf(generation), generations.size())) {
+      try {
+        addBatches(next, search);
+      } catch (IOException e) {
+        // Damage after the point must not prevent its restore.
+        if (!search.hasLaterOffset()) {
+          throw e;
+        }
+      }
+      search.addGenerationEnd(next.manifest().getLastOffset(), next.manifest().lastTimeMillis());
+    }
+    return findPosition(generations, search.finishSearch());
   }
 
   private static Generation findGeneration(
@@ -60,23 +72,17 @@ public record RestorePoint(
                     + BackupSeries.mergeRanges(generations)));
   }
 
-  private static long findLastPosition(Generation generation, long timeMillis) throws IOException {
+  private static void addBatches(Generation generation, TimeSearch search) throws IOException {
     BackupManifest manifest = generation.manifest();
-    var search = new TimeSearch(timeMillis);
     for (int index = 0; index < manifest.segments().size(); index++) {
       LogSegment segment = manifest.segments().get(index);
       try (var file =
           new EntryFileReader(
               generation.directory().getLogFile(index), manifest.backupId(), segment.sizeBytes())) {
         for (Frame frame = file.readNextFrame(); frame != null; frame = file.readNextFrame()) {
-          if (search.checkBatch(frame.offset(), file.readEntry(frame))) {
-            return search.finishSearch(Position.getSnapshotAt(frame.offset() - 1));
-          }
+          search.addBatch(frame.offset(), file.readEntry(frame));
         }
       }
     }
-    return timeMillis >= manifest.lastTimeMillis()
-        ? manifest.getLastPosition()
-        : search.finishSearch(manifest.getLastPosition());
   }
 }
