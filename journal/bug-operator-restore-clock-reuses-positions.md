@@ -43,4 +43,4 @@ lost cluster's minimum position to succeed. That read is now refused [on purpose
 `RestoreTest.reachesOnlyMinimumPositionsThatRestoresInclude` covers it.
 
 **Tests.** `StartOffsetsTest`; `ArchitectureTest.forbidsWallClockOfHostInBackups` no longer exempts `Restore`.
-`StartOffsetsTest.startsAboveEarlierRestoreIfClocksOfNewClusterAreBehind` and the two tests after it are expected to fail.
+The first two cases of the table are expected failures of `StartOffsetsTest`. `RestoreWithSlowClockTest` checks that the log id detects the impossible case.

@@ -18,13 +18,13 @@ Only the operator knows that a restore will follow, so `bootstrap --for-restore`
 Two restores of one backup into clusters whose clocks read the same time have equal inputs, so no rule makes the second start above the first.
 [The bug's entry](../bug-operator-restore-clock-reuses-positions.md) has the five other inputs and four rules that were tried. Each bootstrap draws a log id,
 so a position that is stored with it is unambiguous. A client for one log id already refused reads of another log, and now refuses feeds and conditions too.
-The three expected failures of `StartOffsetsTest` demanded the impossible or one of the rejected rules. A test of that refusal replaces them.
+The three expected failures of `StartOffsetsTest` demanded the impossible or one of the rejected rules. Tests of that refusal replace the first. The other two stay, because no argument shows that they cannot pass.
 
 ## A missing manifest
 
 The file `completed` marked finished generations, so its absence meant "interrupted", also for every backup that never had one, and a restore silently took
-the generation before. The file `unfinished` marks the other state, so a lost file now leads to a refusal. The price is that a generation which an earlier version
-left unfinished counts as damaged. A deletion renames the manifest to that marker, because retention must work on a full disk.
+the generation before. The file `unfinished` marks the other state, so a lost file now leads to a refusal. The price is that a generation which version 0.2.0
+left unfinished counts as damaged ([unlike one of 0.3.0](../bug-unfinished-generation-of-0.3.0.md)). A deletion renames the manifest to that marker, because retention must work on a full disk.
 
 ## A range that ends in a restore
 

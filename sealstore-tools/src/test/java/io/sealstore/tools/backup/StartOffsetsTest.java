@@ -10,6 +10,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartOffsetsTest {
   private static final Instant NOW = Instant.parse("2027-03-01T12:00:00Z");
@@ -41,6 +42,32 @@ class StartOffsetsTest {
       assertThat(startOffset).isGreaterThan(endOffset);
       endOffset = startOffset + PEAK_OFFSETS_PER_DAY;
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operator-restore-clock-reuses-positions",
+      withExceptions = AssertionError.class)
+  void startsAboveRestoredLogIfClocksAreBehindByItsAge() throws IOException {
+    long backupOffset = chooseStartOffset(NOW, NOW, 100) + PEAK_OFFSETS_PER_DAY;
+    Instant slowClockTime = NOW.plus(Duration.ofHours(4));
+
+    assertThat(chooseStartOffset(slowClockTime, NOW.plus(DAY), backupOffset))
+        .isGreaterThan(backupOffset + PEAK_OFFSETS_PER_DAY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operator-restore-clock-reuses-positions",
+      withExceptions = AssertionError.class)
+  void startsAboveEarlierRestoreIfClocksOfBackupWereAhead() throws IOException {
+    Instant fastClockTime = NOW.plus(DAY);
+    long backupOffset = chooseStartOffset(fastClockTime, NOW, 100) + 100;
+    Instant backupTime = fastClockTime.plusSeconds(60);
+    long earlierOffset = chooseStartOffset(NOW.plusSeconds(300), backupTime, backupOffset);
+
+    assertThat(chooseStartOffset(backupTime.plus(DAY), backupTime, backupOffset))
+        .isGreaterThan(earlierOffset);
   }
 
   @Test
