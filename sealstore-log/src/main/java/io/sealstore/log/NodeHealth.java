@@ -4,6 +4,10 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.GatewayState;
 import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.LayoutHealth;
+import io.sealstore.protocol.log.ReaderHealth;
+import io.sealstore.protocol.log.SequencerHealth;
+import io.sealstore.protocol.log.StorageHealth;
 import java.util.function.BooleanSupplier;
 
 /** What the roles of one node report to the controllers in its heartbeats. */
@@ -120,31 +124,31 @@ public final class NodeHealth {
 
   public Health createSnapshot() {
     return new Health(
-        storedEpoch,
-        isLayoutDiskFull,
+        new LayoutHealth(storedEpoch, isLayoutDiskFull),
+        new SequencerHealth(nextOffset, watermark),
+        new StorageHealth(
+            isStorageReady,
+            sealedEpoch,
+            repairedEpoch,
+            missingOffset,
+            durableEndOffset,
+            isDiskFull,
+            isStorageDiskSlow.getAsBoolean(),
+            disk,
+            trimOffset),
+        new ReaderHealth(
+            appliedOffset,
+            logTimeMillis,
+            checkpointBytes,
+            isReaderServing,
+            isMemoryFull,
+            hasIncompleteRestore,
+            readerBuckets),
         isDiskStalled(),
-        nextOffset,
-        watermark,
-        isStorageReady,
-        sealedEpoch,
-        repairedEpoch,
-        missingOffset,
-        durableEndOffset,
-        isDiskFull,
-        disk,
-        trimOffset,
-        appliedOffset,
-        logTimeMillis,
         wallClockMillis,
-        checkpointBytes,
-        isReaderServing,
-        isMemoryFull,
-        hasIncompleteRestore,
-        readerBuckets,
         gateway,
         isStopping,
         isSequencerSilent,
-        isStorageDiskSlow.getAsBoolean(),
         drainedIncarnation,
         isLayoutDiskBusy.getAsBoolean() || isStorageDiskBusy.getAsBoolean(),
         topologyHash,

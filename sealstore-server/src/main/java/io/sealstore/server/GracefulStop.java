@@ -2,6 +2,7 @@ package io.sealstore.server;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 
@@ -22,7 +23,7 @@ public final class GracefulStop {
       long deadlineNanos = environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS;
       // By then the heartbeats have announced the stop, and gateways have moved their reads.
       environment.schedule(
-          Timing.STALL_TIMEOUT_NANOS, () -> checkWork(context, deadlineNanos, onFinished));
+          DetectionTiming.STALL_TIMEOUT_NANOS, () -> checkWork(context, deadlineNanos, onFinished));
     }
   }
 

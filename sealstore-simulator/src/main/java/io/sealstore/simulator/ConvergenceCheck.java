@@ -52,7 +52,7 @@ public final class ConvergenceCheck {
     for (int stripeIndex = 0; stripeIndex < layout.stripes().size(); stripeIndex++) {
       int index = stripeIndex;
       for (String nodeId : layout.stripes().get(stripeIndex).getNodeIds()) {
-        long trimOffset = cluster.getNode(nodeId).getHealth().trimOffset();
+        long trimOffset = cluster.getNode(nodeId).getHealth().storage().trimOffset();
         long[] offsets =
             LongStream.range(Math.max(Layout.FIRST_OFFSET, trimOffset), endOffset)
                 .filter(offset -> log.getDecision(offset).entry() != null)

@@ -38,7 +38,7 @@ final class FormerLogs {
         "every storage node has trimmed the records",
         () ->
             cluster.getNodes(Role.STORAGE).stream()
-                .allMatch(node -> node.getHealth().trimOffset() > RECORD_COUNT));
+                .allMatch(node -> node.getHealth().storage().trimOffset() > RECORD_COUNT));
     cluster.abandonLog(pausedNodes);
   }
 

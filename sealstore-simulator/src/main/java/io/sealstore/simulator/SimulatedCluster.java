@@ -120,7 +120,9 @@ public final class SimulatedCluster implements AutoCloseable {
   public void waitUntilServing() {
     pollUntil(
         "every reader serves",
-        () -> getNodes(Role.READER).stream().allMatch(node -> node.getHealth().isReaderServing()));
+        () ->
+            getNodes(Role.READER).stream()
+                .allMatch(node -> node.getHealth().reader().isReaderServing()));
   }
 
   /** Reloads all nodes. Added ones are not started yet, and removed ones must have been stopped. */
@@ -253,8 +255,9 @@ public final class SimulatedCluster implements AutoCloseable {
     Layout layout = getLayout();
     return layout.stripes().size() == spec.topology().stripeCount()
         && layout.sequencer().equals(getSequencer().findMember())
-        && isRepaired(layout.layoutServers(), Health::storedEpoch)
-        && layout.stripes().stream().allMatch(stripe -> isRepaired(stripe, Health::repairedEpoch));
+        && isRepaired(layout.layoutServers(), report -> report.layout().storedEpoch())
+        && layout.stripes().stream()
+            .allMatch(stripe -> isRepaired(stripe, report -> report.storage().repairedEpoch()));
   }
 
   /** Ends all processes, which frees native memory and adds their counters to the path counts. */

@@ -242,7 +242,8 @@ public final class SimulatedNode {
 
   private void endIncarnation() {
     Health health = getHealth();
-    if (hasForeignDirectory && (health.isStorageReady() || health.storedEpoch() >= 0)) {
+    if (hasForeignDirectory
+        && (health.storage().isStorageReady() || health.layout().storedEpoch() >= 0)) {
       simulation.reportFailure(
           Property.FOREIGN_DISK_REFUSAL.createViolation("node=" + getId() + " has opened it"));
     }

@@ -157,7 +157,7 @@ class DelayedPurchaseScenarioTest {
             .orElseThrow();
     try (var sharded = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 3, 0))) {
       sharded.getNodes(Role.READER).stream()
-          .filter(reader -> reader.getHealth().readerBuckets().contains(lastBucket + 1))
+          .filter(reader -> reader.getHealth().reader().readerBuckets().contains(lastBucket + 1))
           .forEach(SimulatedNode::kill);
       sharded.waitForResult(
           sharded

@@ -130,7 +130,7 @@ class ExpiryScenarioTest {
         "the log is trimmed",
         () ->
             cluster.getNodes(Role.STORAGE).stream()
-                .allMatch(node -> node.getHealth().trimOffset() > 1));
+                .allMatch(node -> node.getHealth().storage().trimOffset() > 1));
     cluster.getNodes(Role.READER).forEach(SimulatedNode::kill);
     cluster.getNodes(Role.READER).forEach(SimulatedNode::start);
 

@@ -65,7 +65,8 @@ class FeedCatchUpScenarioTest {
         assertThat(writer).isNotCompletedExceptionally();
       }
 
-      assertThat(cluster.getReplicas(0).getFirst().getHealth().trimOffset()).isGreaterThan(1);
+      assertThat(cluster.getReplicas(0).getFirst().getHealth().storage().trimOffset())
+          .isGreaterThan(1);
     }
   }
 

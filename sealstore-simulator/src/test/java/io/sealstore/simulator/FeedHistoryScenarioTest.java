@@ -37,7 +37,8 @@ class FeedHistoryScenarioTest {
     pausedReader.pause();
     restartedReader.kill();
     restartedReader.start();
-    cluster.waitUntil(() -> restartedReader.getHealth().isReaderServing(), RECOVERY_TIMEOUT);
+    cluster.waitUntil(
+        () -> restartedReader.getHealth().reader().isReaderServing(), RECOVERY_TIMEOUT);
   }
 
   @Test

@@ -42,7 +42,8 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(SETTLING_DURATION);
 
-    assertThat(cluster.getNodes()).allMatch(node -> node.getHealth().trimOffset() < RECORD_COUNT);
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.getHealth().storage().trimOffset() < RECORD_COUNT);
     checkRecords(cluster);
   }
 

@@ -251,7 +251,8 @@ class FormerLogClientScenarioTest {
     cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
     cluster.pollUntil(
         "the log is trimmed",
-        () -> cluster.getNode("storage-0").getHealth().trimOffset() > FORMER_RECORD_COUNT);
+        () ->
+            cluster.getNode("storage-0").getHealth().storage().trimOffset() > FORMER_RECORD_COUNT);
     createLogBesidePausedNodes("gateway-1").forEach(SimulatedNode::resume);
 
     var page = cluster.connectClient().getApi().readChanges(OPTIONS, new Position(0), Set.of());
@@ -335,7 +336,8 @@ class FormerLogClientScenarioTest {
     cluster.abandonLog(pausedNodes);
     cluster.startNodes();
     cluster.pollUntil(
-        "the new reader serves", () -> cluster.getNode("reader-1").getHealth().isReaderServing());
+        "the new reader serves",
+        () -> cluster.getNode("reader-1").getHealth().reader().isReaderServing());
     var _ =
         cluster
             .getNetwork()

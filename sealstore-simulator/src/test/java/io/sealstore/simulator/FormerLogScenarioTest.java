@@ -204,6 +204,7 @@ class FormerLogScenarioTest {
         cluster.getNode("reader-1").start();
       }
     }
-    assertThat(cluster.getNodes(Role.STORAGE)).allMatch(node -> node.getHealth().trimOffset() < 20);
+    assertThat(cluster.getNodes(Role.STORAGE))
+        .allMatch(node -> node.getHealth().storage().trimOffset() < 20);
   }
 }

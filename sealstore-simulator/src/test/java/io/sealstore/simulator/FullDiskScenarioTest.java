@@ -97,7 +97,8 @@ class FullDiskScenarioTest {
         client.commitRecord(index % 4, 1000);
       }
 
-      assertThat(cluster.getReplicas(0)).allMatch(node -> node.getHealth().trimOffset() > 2000);
+      assertThat(cluster.getReplicas(0))
+          .allMatch(node -> node.getHealth().storage().trimOffset() > 2000);
     }
   }
 
@@ -135,12 +136,12 @@ class FullDiskScenarioTest {
       cluster
           .getReplicas(0)
           .forEach(node -> node.getDirectory().limitFreeBytes(RESERVE_ONLY_BYTES));
-      cluster.waitUntil(() -> replica.getHealth().isDiskFull(), RECOVERY_TIMEOUT);
-      cluster.waitUntil(() -> !replica.getHealth().isDiskFull(), Duration.ofSeconds(3));
+      cluster.waitUntil(() -> replica.getHealth().storage().isDiskFull(), RECOVERY_TIMEOUT);
+      cluster.waitUntil(() -> !replica.getHealth().storage().isDiskFull(), Duration.ofSeconds(3));
       cluster.runFor(Duration.ofSeconds(1));
 
       client.commitRecord(0, 1000);
-      assertThat(replica.getHealth().trimOffset()).isGreaterThan(500);
+      assertThat(replica.getHealth().storage().trimOffset()).isGreaterThan(500);
     }
   }
 
@@ -233,7 +234,7 @@ class FullDiskScenarioTest {
       }
 
       assertThat(cluster.getReplicas(0))
-          .allMatch(node -> node.getHealth().trimOffset() > RECORD_COUNT);
+          .allMatch(node -> node.getHealth().storage().trimOffset() > RECORD_COUNT);
     }
   }
 
@@ -265,7 +266,9 @@ class FullDiskScenarioTest {
                   assertThat(failure.getReason()).isEqualTo(NotAppliedException.Reason.DISK_FULL));
 
       cluster.waitUntil(
-          () -> cluster.getReplicas(0).stream().noneMatch(node -> node.getHealth().isDiskFull()),
+          () ->
+              cluster.getReplicas(0).stream()
+                  .noneMatch(node -> node.getHealth().storage().isDiskFull()),
           Duration.ofSeconds(5));
       cluster.runFor(Duration.ofSeconds(1));
       client.commitRecord(0, RECORD_BYTES);

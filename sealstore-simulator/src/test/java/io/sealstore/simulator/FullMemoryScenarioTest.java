@@ -48,7 +48,8 @@ class FullMemoryScenarioTest {
                 return CompletableFuture.completedFuture(true);
               }));
       cluster.waitUntil(
-          () -> !cluster.getNode("reader-0").getHealth().isMemoryFull(), Duration.ofSeconds(10));
+          () -> !cluster.getNode("reader-0").getHealth().reader().isMemoryFull(),
+          Duration.ofSeconds(10));
       cluster.runFor(POLL_DELAY);
 
       assertThat(cluster.fetchStatus().orElseThrow().problems()).isEmpty();
@@ -187,7 +188,7 @@ class FullMemoryScenarioTest {
         client.commitRecord(FULL_SHARD_RECORDS.getFirst(), 1);
         cluster.runFor(Duration.ofMillis(10));
       }
-      assertThat(restarted.getHealth().isReaderServing()).isTrue();
+      assertThat(restarted.getHealth().reader().isReaderServing()).isTrue();
     }
   }
 
@@ -211,7 +212,7 @@ class FullMemoryScenarioTest {
       cluster.runFor(Duration.ofSeconds(5));
       List<SimulatedNode> stopped =
           cluster.getNodes(Role.READER).stream()
-              .filter(node -> !node.getHealth().isReaderServing())
+              .filter(node -> !node.getHealth().reader().isReaderServing())
               .toList();
       assertThat(stopped).hasSize(1);
       assertThat(stopped.getFirst().getMetric("reader_records")).isZero();
@@ -221,7 +222,7 @@ class FullMemoryScenarioTest {
 
       IntStream.range(0, 300).forEach(index -> client.commitRecord(index % 30, VALUE_BYTES));
       cluster.waitUntil(
-          () -> stopped.getFirst().getHealth().isReaderServing(), Duration.ofSeconds(70));
+          () -> stopped.getFirst().getHealth().reader().isReaderServing(), Duration.ofSeconds(70));
     }
   }
 

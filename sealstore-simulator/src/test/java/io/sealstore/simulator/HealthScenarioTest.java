@@ -159,7 +159,8 @@ class HealthScenarioTest {
         .filteredOn(node -> node.member().nodeId().equals(nodeId))
         .extracting(NodeStatus::health)
         .singleElement()
-        .matches(health -> !health.isReaderServing() && health.repairedEpoch() == 0);
+        .matches(
+            health -> !health.reader().isReaderServing() && health.storage().repairedEpoch() == 0);
   }
 
   private void assertLagIsVisibleAtNode(String nodeId) {

@@ -90,13 +90,14 @@ class HoleScenarioTest extends LoadedScenario {
   /** Takes offsets that no client will write, and returns the offset after them. */
   private long abandonOffsets() {
     SimulatedNode sequencer = cluster.getSequencer();
-    long endOffset = sequencer.getHealth().nextOffset() + HOLE_COUNT;
+    long endOffset = sequencer.getHealth().sequencer().nextOffset() + HOLE_COUNT;
     for (int index = 0; index < HOLE_COUNT; index++) {
       cluster
           .getOperator()
           .sendRequest(sequencer.getId(), id -> new GrantRequest(1, 1, id, 0, new byte[0]));
     }
-    cluster.waitUntil(() -> sequencer.getHealth().nextOffset() >= endOffset, RECOVERY_TIMEOUT);
-    return sequencer.getHealth().nextOffset();
+    cluster.waitUntil(
+        () -> sequencer.getHealth().sequencer().nextOffset() >= endOffset, RECOVERY_TIMEOUT);
+    return sequencer.getHealth().sequencer().nextOffset();
   }
 }

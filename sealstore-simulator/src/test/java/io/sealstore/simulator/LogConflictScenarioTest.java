@@ -79,7 +79,8 @@ class LogConflictScenarioTest {
 
       // The simulated operator replaces the directory of a node that has exited.
       assertThat(layoutNode.getDirectory()).isSameAs(emptyDirectory);
-      assertThat(layoutNode.getHealth().storedEpoch()).isEqualTo(cluster.getLayout().epoch());
+      assertThat(layoutNode.getHealth().layout().storedEpoch())
+          .isEqualTo(cluster.getLayout().epoch());
     }
   }
 

@@ -285,7 +285,7 @@ class MembershipScenarioTest {
     spares.forEach(SimulatedNode::kill);
     SimulatedNode full = cluster.getNode("storage-1");
     full.getDirectory().limitFreeBytes(0);
-    cluster.waitUntil(() -> full.getHealth().isDiskFull(), RECOVERY_TIMEOUT);
+    cluster.waitUntil(() -> full.getHealth().storage().isDiskFull(), RECOVERY_TIMEOUT);
     var workload = Workload.startWorkload(cluster);
     workload.waitUntilCommitsResume();
     cluster.runFor(Duration.ofSeconds(1));
@@ -296,7 +296,7 @@ class MembershipScenarioTest {
     cluster.getNode("storage-0").kill();
     cluster.runFor(Duration.ofSeconds(5));
 
-    assertThat(cluster.getNode("storage-2").getHealth().sealedEpoch()).isZero();
+    assertThat(cluster.getNode("storage-2").getHealth().storage().sealedEpoch()).isZero();
     spares.forEach(SimulatedNode::start);
     cluster.waitUntil(() -> cluster.getReplicas(0).containsAll(spares), RECOVERY_TIMEOUT);
     workload.waitUntilCommitsResume();

@@ -162,7 +162,7 @@ class OnlineOperationsScenarioTest {
       cluster.waitForResult(scan);
 
       assertThat(scannedKeys).doesNotHaveDuplicates().hasSize(RECORD_COUNT);
-      assertThat(cluster.getNode("reader-2").getHealth().readerBuckets())
+      assertThat(cluster.getNode("reader-2").getHealth().reader().readerBuckets())
           .isEqualTo(BucketRange.ofShard(2, 3));
     }
   }
@@ -242,11 +242,11 @@ class OnlineOperationsScenarioTest {
       reader.start();
 
       cluster.runFor(Duration.ofMillis(300));
-      assertThat(reader.getHealth().isReaderServing()).isFalse();
+      assertThat(reader.getHealth().reader().isReaderServing()).isFalse();
 
       heldReleases.releaseMessages();
-      cluster.waitUntil(() -> reader.getHealth().isReaderServing(), RECOVERY_TIMEOUT);
-      assertThat(reader.getHealth().appliedOffset()).isPositive();
+      cluster.waitUntil(() -> reader.getHealth().reader().isReaderServing(), RECOVERY_TIMEOUT);
+      assertThat(reader.getHealth().reader().appliedOffset()).isPositive();
     }
   }
 
@@ -271,7 +271,7 @@ class OnlineOperationsScenarioTest {
   private static boolean isHealthy(SimulatedCluster cluster) {
     return cluster.isFullyReplicated()
         && cluster.getNodes(Role.READER).stream()
-            .allMatch(node -> node.getHealth().isReaderServing());
+            .allMatch(node -> node.getHealth().reader().isReaderServing());
   }
 
   /** Lasts for at least one poll of the gateways and one heartbeat. */

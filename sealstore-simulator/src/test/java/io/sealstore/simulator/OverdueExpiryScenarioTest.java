@@ -523,7 +523,7 @@ class OverdueExpiryScenarioTest {
 
   private static void killReaders(SimulatedCluster sharded, Predicate<BucketRange> selector) {
     sharded.getNodes(Role.READER).stream()
-        .filter(reader -> selector.test(reader.getHealth().readerBuckets()))
+        .filter(reader -> selector.test(reader.getHealth().reader().readerBuckets()))
         .forEach(SimulatedNode::kill);
   }
 

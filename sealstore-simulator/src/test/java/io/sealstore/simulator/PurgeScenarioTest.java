@@ -174,7 +174,7 @@ class PurgeScenarioTest {
         "the log is trimmed",
         () ->
             cluster.getNodes(Role.STORAGE).stream()
-                .allMatch(node -> node.getHealth().trimOffset() >= endOffset));
+                .allMatch(node -> node.getHealth().storage().trimOffset() >= endOffset));
     cluster.getNodes(Role.READER).forEach(SimulatedNode::kill);
     cluster.getNodes(Role.READER).forEach(SimulatedNode::start);
 

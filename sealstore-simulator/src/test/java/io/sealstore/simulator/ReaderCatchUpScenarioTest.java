@@ -533,7 +533,7 @@ class ReaderCatchUpScenarioTest {
     cluster.runFor(Duration.ofSeconds(1));
     List<String> readerIds =
         cluster.getNodes(Role.READER).stream()
-            .filter(reader -> reader.getHealth().readerBuckets().from() == 0)
+            .filter(reader -> reader.getHealth().reader().readerBuckets().from() == 0)
             .map(SimulatedNode::getId)
             .toList();
     MessageRule entries =

@@ -48,7 +48,7 @@ class ReaderScenarioTest extends LoadedScenario {
     waitForMessage(heldReads);
 
     waitForTrimOfCurrentLog();
-    assertThat(reader.getHealth().isReaderServing()).isFalse();
+    assertThat(reader.getHealth().reader().isReaderServing()).isFalse();
     heldReads.releaseMessages();
 
     waitForCounter(reader, "restore_restarts", 1);
@@ -69,7 +69,7 @@ class ReaderScenarioTest extends LoadedScenario {
         holdMessages(Trim.class, sent -> !sent.receiverId().equals("storage-1"));
     var trim = (Trim) waitForMessage(heldTrims).message();
     cluster.waitUntil(
-        () -> cluster.getNode("storage-1").getHealth().trimOffset() >= trim.trimOffset(),
+        () -> cluster.getNode("storage-1").getHealth().storage().trimOffset() >= trim.trimOffset(),
         RECOVERY_TIMEOUT);
     cluster.getSequencer().kill();
     waitForEpoch(3);
@@ -140,7 +140,7 @@ class ReaderScenarioTest extends LoadedScenario {
 
     cluster.waitUntil(() -> reader.findMember() == null, Duration.ofSeconds(1));
     heldPushes.dropMessages();
-    cluster.waitUntil(() -> reader.getHealth().isReaderServing(), RECOVERY_TIMEOUT);
+    cluster.waitUntil(() -> reader.getHealth().reader().isReaderServing(), RECOVERY_TIMEOUT);
 
     assertThat(reader.findMember()).isNotEqualTo(failedMember);
   }
@@ -167,6 +167,6 @@ class ReaderScenarioTest extends LoadedScenario {
         "the log is trimmed",
         () ->
             cluster.getReplicas(0).stream()
-                .allMatch(replica -> replica.getHealth().trimOffset() > endOffset));
+                .allMatch(replica -> replica.getHealth().storage().trimOffset() > endOffset));
   }
 }

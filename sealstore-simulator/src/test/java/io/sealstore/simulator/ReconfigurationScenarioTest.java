@@ -147,7 +147,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     replacement.start();
     waitForEpoch(2);
     workload.waitUntilCommitsResume();
-    assertThat(replacement.getHealth().repairedEpoch()).isZero();
+    assertThat(replacement.getHealth().storage().repairedEpoch()).isZero();
 
     // The incomplete replica is now half of the seal's quorum.
     cluster.getNode("storage-1").pause();
@@ -187,7 +187,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
 
     assertThat(heldReplies.getHeldMessages()).as("replies after a stale barrier").isEmpty();
     assertThat(sequencer.getCounter("sequencer_grants")).isGreaterThan(grantCount);
-    assertThat(sequencer.getHealth().watermark())
+    assertThat(sequencer.getHealth().sequencer().watermark())
         .isLessThanOrEqualTo(cluster.getLogOracle().getLayout(2).startOffset());
     heldLayouts.releaseMessages();
     waitForMessage(heldReplies);

@@ -239,7 +239,7 @@ class RestoreScenarioTest {
       SimulatedNode reader = cluster.getNodes(Role.READER).getFirst();
       cluster.getOperator().sendRequest(reader.getId(), CheckpointRequest::new);
       cluster.waitUntil(
-          () -> cluster.getReplicas(0).getFirst().getHealth().trimOffset() > START_OFFSET,
+          () -> cluster.getReplicas(0).getFirst().getHealth().storage().trimOffset() > START_OFFSET,
           RECOVERY_TIMEOUT);
     }
     cluster.getNodes().forEach(SimulatedNode::kill);

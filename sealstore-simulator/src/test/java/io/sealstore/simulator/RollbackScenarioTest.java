@@ -121,7 +121,7 @@ class RollbackScenarioTest {
     cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
     cluster.pollUntil(
         "the log is trimmed",
-        () -> cluster.getNode("storage-0").getHealth().trimOffset() > endOffset);
+        () -> cluster.getNode("storage-0").getHealth().storage().trimOffset() > endOffset);
     cluster.getSequencer().kill();
     cluster.pollUntil("the layout is trimmed", () -> cluster.getLayout().trimOffset() > endOffset);
 

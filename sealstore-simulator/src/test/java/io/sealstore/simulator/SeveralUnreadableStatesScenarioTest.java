@@ -98,8 +98,8 @@ class SeveralUnreadableStatesScenarioTest {
     cluster.runFor(Duration.ofSeconds(20));
     for (String nodeId : nodeIds) {
       SimulatedNode node = cluster.getNode(nodeId);
-      assertThat(node.getHealth().isStorageReady()).isFalse();
-      assertThat(node.getHealth().storedEpoch()).isNegative();
+      assertThat(node.getHealth().storage().isStorageReady()).isFalse();
+      assertThat(node.getHealth().layout().storedEpoch()).isNegative();
       node.getDirectory().endReadErrors();
     }
     cluster.getNodes().forEach(SimulatedNode::start);

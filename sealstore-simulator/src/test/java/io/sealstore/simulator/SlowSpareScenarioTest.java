@@ -54,7 +54,8 @@ class SlowSpareScenarioTest {
     long epoch = cluster.getLayout().epoch();
 
     boolean hasRecovered =
-        cluster.tryPollUntil(() -> !slowNode.getHealth().isDiskSlow(), Duration.ofMinutes(3));
+        cluster.tryPollUntil(
+            () -> !slowNode.getHealth().storage().isDiskSlow(), Duration.ofMinutes(3));
 
     assertThat(hasRecovered).isFalse();
     assertThat(cluster.getLayout().epoch()).isEqualTo(epoch);
@@ -90,7 +91,7 @@ class SlowSpareScenarioTest {
         cluster.tryPollUntil(
             () -> requestDrain(cluster, nodeId) && cluster.isFullyReplicated(), DRAIN_TIMEOUT);
 
-    assertThat(isDrained).as("isDiskSlow=%s", slowNode.getHealth().isDiskSlow()).isTrue();
+    assertThat(isDrained).as("isDiskSlow=%s", slowNode.getHealth().storage().isDiskSlow()).isTrue();
     assertThat(cluster.getReplicas(0)).contains(slowNode);
   }
 }

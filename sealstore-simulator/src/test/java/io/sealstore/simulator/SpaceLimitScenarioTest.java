@@ -68,8 +68,8 @@ class SpaceLimitScenarioTest {
       cluster.runFor(Duration.ofSeconds(5));
 
       assertThat(node.findMember()).isEqualTo(incarnation);
-      assertThat(node.getHealth().isStorageReady()).isTrue();
-      assertThat(node.getHealth().isDiskFull()).isTrue();
+      assertThat(node.getHealth().storage().isStorageReady()).isTrue();
+      assertThat(node.getHealth().storage().isDiskFull()).isTrue();
     }
   }
 
@@ -303,7 +303,7 @@ class SpaceLimitScenarioTest {
       commitRecords(cluster, client, 10);
       SimulatedNode reader = cluster.getNode("reader-0");
       reader.restartWithMemoryLimit(5L * RECORD_BYTES);
-      cluster.waitUntil(() -> reader.getHealth().isMemoryFull(), RECOVERY_TIMEOUT);
+      cluster.waitUntil(() -> reader.getHealth().reader().isMemoryFull(), RECOVERY_TIMEOUT);
       cluster.runFor(Duration.ofSeconds(1));
 
       client.commitRecord(0, RECORD_BYTES);

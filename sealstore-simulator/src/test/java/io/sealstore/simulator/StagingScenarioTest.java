@@ -21,7 +21,7 @@ class StagingScenarioTest extends LoadedScenario {
   void releasesBatchOfPausedGatewayWithoutHole() {
     MessageRule requests = cluster.holdMessages(BindRequest.class);
     SimulatedNode gateway = cluster.getNode(waitForMessage(requests).senderId());
-    long offset = cluster.getSequencer().getHealth().nextOffset();
+    long offset = cluster.getSequencer().getHealth().sequencer().nextOffset();
 
     gateway.pause();
     requests.releaseMessages();

@@ -124,6 +124,6 @@ class TrimLeaseScenarioTest {
   }
 
   private static long getTrimOffset(SimulatedCluster cluster) {
-    return cluster.getReplicas(0).getFirst().getHealth().trimOffset();
+    return cluster.getReplicas(0).getFirst().getHealth().storage().trimOffset();
   }
 }

@@ -35,7 +35,7 @@ class UndecodableEntryScenarioTest {
     assertThat(cluster.getReplicas(0))
         .allMatch(replica -> replica.getCounter("storage_malformed_entries") == 1);
     assertThat(cluster.getNodes(Role.READER))
-        .allMatch(reader -> reader.getHealth().isReaderServing());
+        .allMatch(reader -> reader.getHealth().reader().isReaderServing());
   }
 
   private Grant requestGrant() {

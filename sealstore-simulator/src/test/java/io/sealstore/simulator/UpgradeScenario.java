@@ -119,8 +119,8 @@ abstract class UpgradeScenario {
   }
 
   static boolean hasOpenedDisk(SimulatedNode node) {
-    return (!node.hasRole(Role.STORAGE) || node.getHealth().isStorageReady())
-        && (!node.hasRole(Role.LAYOUT) || node.getHealth().storedEpoch() > 0);
+    return (!node.hasRole(Role.STORAGE) || node.getHealth().storage().isStorageReady())
+        && (!node.hasRole(Role.LAYOUT) || node.getHealth().layout().storedEpoch() > 0);
   }
 
   /** Restarts all nodes first, so that the readers need the whole log. */

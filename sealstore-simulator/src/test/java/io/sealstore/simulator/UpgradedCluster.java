@@ -144,7 +144,8 @@ final class UpgradedCluster implements AutoCloseable {
     pollUntil(() ->
         topology.getNodeIds(Role.STORAGE).stream()
             .filter(nodeId -> getNode(nodeId).findMember() != null)
-            .allMatch(nodeId -> getNode(nodeId).getHealth().trimOffset() >= minTrimOffset));
+            .allMatch(
+                nodeId -> getNode(nodeId).getHealth().storage().trimOffset() >= minTrimOffset));
   }
 
   void putRecords(String table, int recordCount) {

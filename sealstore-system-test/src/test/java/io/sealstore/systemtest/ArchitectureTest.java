@@ -147,6 +147,15 @@ class ArchitectureTest {
   }
 
   @Test
+  void keepsPartsOfGatewayFreeOfCycles() {
+    slices()
+        .matching("io.sealstore.transaction.gateway.(*)..")
+        .should()
+        .beFreeOfCycles()
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
   void keepsPartsOfLayoutServerFreeOfCycles() {
     slices()
         .matching("io.sealstore.log.layout.(*)..")

@@ -2,8 +2,8 @@ package io.sealstore.log.client;
 
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
 
 /** The disk space of the log's replicas, as the layout servers have recently reported. */
@@ -51,6 +51,6 @@ public final class DiskPressureTracker {
 
   private void handleReport(DiskPressure report) {
     pressure = report;
-    fullUntilNanos = environment.getNanoTime() + Timing.REPORT_EXPIRY_NANOS;
+    fullUntilNanos = environment.getNanoTime() + DetectionTiming.REPORT_EXPIRY_NANOS;
   }
 }

@@ -7,6 +7,7 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.runtime.AppendTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
@@ -97,7 +98,7 @@ public final class EntryFetcher {
   private final Environment environment;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final Set<Peer> unresponsivePeers = new HashSet<>();
-  private final AdaptiveTimeout timeout = new AdaptiveTimeout(Timing.STORAGE_TIMEOUT);
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout(AppendTiming.STORAGE_TIMEOUT);
   private final Counter retryCount;
 
   public EntryFetcher(NodeContext context) {

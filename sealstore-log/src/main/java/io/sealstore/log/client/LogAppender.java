@@ -16,7 +16,9 @@ import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.AppendTiming;
 import io.sealstore.protocol.runtime.Backoff;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -41,7 +43,7 @@ import java.util.function.Predicate;
  */
 public final class LogAppender {
   private static final Backoff GRANT_TIMEOUT =
-      new Backoff(Timing.STALL_TIMEOUT_NANOS, Timing.STORAGE_TIMEOUT.maximumNanos());
+      new Backoff(DetectionTiming.STALL_TIMEOUT_NANOS, AppendTiming.STORAGE_TIMEOUT.maximumNanos());
 
   private record PendingRequest(
       Append append, boolean isStaged, long sendNanos, long timeoutNanos, long sentBytes) {}

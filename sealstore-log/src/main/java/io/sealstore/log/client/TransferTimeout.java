@@ -1,7 +1,7 @@
 package io.sealstore.log.client;
 
+import io.sealstore.protocol.runtime.AppendTiming;
 import io.sealstore.protocol.runtime.Backoff;
-import io.sealstore.protocol.runtime.Timing;
 
 /** The part of a request's timeout that grows with its size. It adapts to a slow link. */
 final class TransferTimeout {
@@ -12,7 +12,7 @@ final class TransferTimeout {
   private static final long MIN_MEASURED_BYTES = 64 << 10;
 
   private static final Backoff NANOS_PER_BYTE =
-      Backoff.ofDoublings(Timing.TRANSFER_NANOS_PER_BYTE, 6);
+      Backoff.ofDoublings(AppendTiming.TRANSFER_NANOS_PER_BYTE, 6);
 
   private long nanosPerByte = NANOS_PER_BYTE.initialNanos();
 

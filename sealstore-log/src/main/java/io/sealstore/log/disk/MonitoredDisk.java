@@ -1,5 +1,6 @@
 package io.sealstore.log.disk;
 
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.EnumMap;
@@ -46,7 +47,7 @@ public final class MonitoredDisk implements Disk {
 
   /** Returns whether one task has been running for long enough to explain a stall of commits. */
   public boolean isBusy() {
-    return hasTaskOlderThan(Timing.HEARTBEAT_INTERVAL_NANOS);
+    return hasTaskOlderThan(DetectionTiming.HEARTBEAT_INTERVAL_NANOS);
   }
 
   private boolean hasTaskOlderThan(long ageNanos) {

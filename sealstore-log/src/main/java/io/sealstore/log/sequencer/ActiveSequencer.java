@@ -11,9 +11,9 @@ import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.runtime.AppendTiming;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
-import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer.Span;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ final class ActiveSequencer {
     long nowNanos = context.environment().getNanoTime();
     Grantee grantee =
         grantees.computeIfAbsent(
-            sender, _ -> new Grantee(Timing.STORAGE_TIMEOUT.initialNanos(), () -> {}));
+            sender, _ -> new Grantee(AppendTiming.STORAGE_TIMEOUT.initialNanos(), () -> {}));
     if (window.isFull() || grantee.isSuspended(nowNanos)) {
       return; // The grantee asks again after a timeout.
     }

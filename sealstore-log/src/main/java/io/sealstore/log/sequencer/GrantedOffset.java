@@ -2,7 +2,7 @@ package io.sealstore.log.sequencer;
 
 import static io.sealstore.log.Invariants.checkInvariant;
 
-import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.AppendTiming;
 import java.util.function.LongConsumer;
 
 /** What the sequencer knows about one unreleased offset. */
@@ -21,7 +21,8 @@ final class GrantedOffset {
     this.holeListener = holeListener;
     this.grantee = grantee;
     this.grantNanos = grantNanos;
-    this.timeoutNanos = grantee.getHoleTimeoutNanos() + entryBytes * Timing.TRANSFER_NANOS_PER_BYTE;
+    this.timeoutNanos =
+        grantee.getHoleTimeoutNanos() + entryBytes * AppendTiming.TRANSFER_NANOS_PER_BYTE;
   }
 
   Grantee getGrantee() {

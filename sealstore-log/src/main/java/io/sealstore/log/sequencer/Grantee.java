@@ -2,8 +2,8 @@ package io.sealstore.log.sequencer;
 
 import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.runtime.AppendTiming;
 import io.sealstore.protocol.runtime.Backoff;
-import io.sealstore.protocol.runtime.Timing;
 
 /**
  * How long the sequencer waits for the writes of one log client. The timeout doubles while the
@@ -28,7 +28,7 @@ final class Grantee {
     this.stallListener = stallListener;
     this.holeTimeout =
         new AdaptiveTimeout(
-            new Backoff(minHoleTimeoutNanos, Timing.STORAGE_TIMEOUT.maximumNanos()));
+            new Backoff(minHoleTimeoutNanos, AppendTiming.STORAGE_TIMEOUT.maximumNanos()));
   }
 
   long getHoleTimeoutNanos() {

@@ -2,8 +2,8 @@ package io.sealstore.log.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.runtime.Timing;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,7 +23,8 @@ final class ReadLimiter {
   ReadLimiter(Environment environment, StorageSettings settings, LongSupplier appendedBytes) {
     this.settings = settings;
     this.appendedBytes = appendedBytes;
-    environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::sampleAppendRate);
+    environment.scheduleRepeatedly(
+        DetectionTiming.HEARTBEAT_INTERVAL_NANOS, this::sampleAppendRate);
   }
 
   int getMaxReplyBytes() {
@@ -37,7 +38,8 @@ final class ReadLimiter {
   private void sampleAppendRate() {
     long growthBytes = appendedBytes.getAsLong() - sampledBytes;
     sampledBytes += growthBytes;
-    double replyBytes = (double) growthBytes * REPLY_NANOS / Timing.HEARTBEAT_INTERVAL_NANOS;
+    double replyBytes =
+        (double) growthBytes * REPLY_NANOS / DetectionTiming.HEARTBEAT_INTERVAL_NANOS;
     share = growthBytes == 0 ? 1 : Math.clamp(replyBytes / settings.maxReplyBytes(), MIN_SHARE, 1);
   }
 }

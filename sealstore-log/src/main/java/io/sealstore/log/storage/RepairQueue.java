@@ -10,9 +10,9 @@ import io.sealstore.log.client.EntryFetcher.Query;
 import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.LogRecord;
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
-import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -110,7 +110,8 @@ final class RepairQueue {
   /** Adds the budget for the time and the appends since the last call, within a bound on bursts. */
   void refillBudget() {
     long nowNanos = environment.getNanoTime();
-    long elapsedNanos = Math.min(nowNanos - lastRefillNanos, Timing.HEARTBEAT_INTERVAL_NANOS);
+    long elapsedNanos =
+        Math.min(nowNanos - lastRefillNanos, DetectionTiming.HEARTBEAT_INTERVAL_NANOS);
     long earnedBytes =
         Math.ceilDiv(settings.repairBytesPerSecond() * elapsedNanos, SECONDS.toNanos(1))
             + APPEND_RATE_FACTOR * (appendedBytes.getAsLong() - lastAppendedBytes);

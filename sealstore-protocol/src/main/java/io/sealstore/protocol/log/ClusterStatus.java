@@ -77,8 +77,8 @@ public record ClusterStatus(
     List<String> readerIds =
         selectNodeIds(node ->
             node.isUp()
-                && !node.health().readerBuckets().equals(BucketRange.NONE)
-                && !node.health().isReaderServing());
+                && !node.health().reader().readerBuckets().equals(BucketRange.NONE)
+                && !node.health().reader().isReaderServing());
     if (!readerIds.isEmpty()) {
       allProblems.add(
           new Problem(

@@ -6,6 +6,7 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.runtime.LoadTiming;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Claim;
@@ -393,7 +394,7 @@ public sealed interface ClientMessage extends Message {
     /** While nothing is refused, both ends raise the share by this factor per interval. */
     public static final double GROWTH_FACTOR = 1.3;
 
-    public static final long GROWTH_INTERVAL_NANOS = 2 * Timing.LOAD_SAMPLE_INTERVAL_NANOS;
+    public static final long GROWTH_INTERVAL_NANOS = 2 * LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS;
 
     /** Returns the share to send if no further notice has come for {@code ageNanos}. */
     public double getSendShare(long ageNanos) {

@@ -20,34 +20,19 @@ public final class Timing {
   /** How often other timeouts are checked, and so how long a message may be deferred. */
   public static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-  /** How often a gateway and its clients measure their load. */
-  public static final long LOAD_SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
-
   /** How often a role looks at progress of which no event tells it. */
   public static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-
-  /** How often a node measures its health and reports it. */
-  public static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /**
    * How often a node repeats an unanswered request, a failed operation or a search that found
    * nothing.
    */
-  public static final long RETRY_INTERVAL_NANOS = HEARTBEAT_INTERVAL_NANOS;
+  public static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** How often state that rarely changes is read, sent or compared again. */
   public static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   // Bounds.
-
-  /** Within this time every working node sends a heartbeat, and completes a request. */
-  public static final long STALL_TIMEOUT_NANOS = 2 * HEARTBEAT_INTERVAL_NANOS;
-
-  /** How long a layout server's report is valid. It renews one at least twice in that time. */
-  public static final long REPORT_EXPIRY_NANOS = 2 * STALL_TIMEOUT_NANOS;
-
-  /** The longest round trip between a client and the cluster that is not a queue or a stall. */
-  public static final long MAX_CLIENT_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(250);
 
   /** A reader or replica that is further behind the released log is not current. */
   public static final long MAX_LAG_NANOS = SECONDS.toNanos(1);
@@ -61,13 +46,7 @@ public final class Timing {
   /** A condition that has lasted this long is not transient. */
   public static final long SETTLING_TIME_NANOS = SECONDS.toNanos(10);
 
-  /** Extends the timeout of a large entry as for a link of 20 MB/s. */
-  public static final long TRANSFER_NANOS_PER_BYTE = 50;
-
   // Backoffs.
-
-  /** The range of a timeout that follows the latency of storage nodes. */
-  public static final Backoff STORAGE_TIMEOUT = Backoff.ofDoublings(MILLISECONDS.toNanos(25), 6);
 
   /** How long a node or gateway that keeps failing is left out. */
   public static final Backoff FAULT_BACKOFF = new Backoff(POLL_INTERVAL_NANOS, SETTLING_TIME_NANOS);

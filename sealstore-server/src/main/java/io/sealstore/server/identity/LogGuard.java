@@ -150,7 +150,7 @@ public final class LogGuard {
   /** A bootstrap must know that the node runs, but none of its epochs and offsets. */
   private static Heartbeat removeLogState(Heartbeat heartbeat) {
     var health = new NodeHealth();
-    health.isStorageReady = heartbeat.health().isStorageReady();
+    health.isStorageReady = heartbeat.health().storage().isStorageReady();
     return new Heartbeat(
         heartbeat.node(), Layout.NONE.epoch(), heartbeat.probeId(), health.createSnapshot());
   }

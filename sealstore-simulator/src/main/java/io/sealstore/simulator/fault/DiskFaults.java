@@ -137,8 +137,10 @@ final class DiskFaults {
         cluster.getNodes().stream()
             .filter(source -> !source.equals(node) && hasDisk(source))
             .filter(source -> !source.getDirectory().isDamaged())
-            .filter(source -> source.getHealth().isStorageReady() || !node.hasRole(Role.STORAGE))
-            .filter(source -> source.getHealth().storedEpoch() >= 0 || !node.hasRole(Role.LAYOUT))
+            .filter(source ->
+                source.getHealth().storage().isStorageReady() || !node.hasRole(Role.STORAGE))
+            .filter(source ->
+                source.getHealth().layout().storedEpoch() >= 0 || !node.hasRole(Role.LAYOUT))
             .toList();
     if (sourceNodes.isEmpty()) {
       return null;

@@ -49,7 +49,7 @@ final class LossBudget {
     if (epoch > lastReplacementEpoch
         && cluster.isFullyReplicated()
         && cluster.getNodes(Role.LAYOUT).stream()
-            .allMatch(node -> node.getHealth().storedEpoch() == epoch)) {
+            .allMatch(node -> node.getHealth().layout().storedEpoch() == epoch)) {
       replacedNodes.clear();
     }
   }

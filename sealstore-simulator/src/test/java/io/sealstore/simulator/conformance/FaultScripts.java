@@ -59,7 +59,7 @@ final class FaultScripts {
     scenario.submitBatches(3);
     cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
     SimulatedNode replica = cluster.getReplicas(0).getFirst();
-    cluster.waitUntil(() -> replica.getHealth().trimOffset() > 1, RECOVERY_TIMEOUT);
+    cluster.waitUntil(() -> replica.getHealth().storage().trimOffset() > 1, RECOVERY_TIMEOUT);
     scenario.submitBatches(2);
     cluster.getSequencer().kill();
     scenario.waitForNextEpoch();

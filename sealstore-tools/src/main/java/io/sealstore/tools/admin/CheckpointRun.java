@@ -51,7 +51,7 @@ final class CheckpointRun {
         id ->
             status
                 .flatMap(known -> Redundancy.findNode(known, id))
-                .filter(node -> node.isUp() && node.health().isReaderServing())
+                .filter(node -> node.isUp() && node.health().reader().isReaderServing())
                 .isPresent();
     List<String> pendingIds = listReaderIds(State.RUNNING);
     if (pendingIds.stream().noneMatch(isServing)) {

@@ -9,7 +9,6 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
-import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogHistory;
 import io.sealstore.protocol.log.Witness;
@@ -191,7 +190,8 @@ public final class ClusterAdmin implements AutoCloseable {
 
   private static boolean isAwaitingOperator(ClusterStatus status) {
     return (status.layout().history().awaitsRestore()
-            || status.nodes().stream().anyMatch(node -> node.isUp() && node.health().isDiskFull()))
+            || status.nodes().stream()
+                .anyMatch(node -> node.isUp() && node.health().storage().isDiskFull()))
         && areAllBucketsServed(status);
   }
 
@@ -200,8 +200,8 @@ public final class ClusterAdmin implements AutoCloseable {
         status.nodes().stream()
             .filter(NodeStatus::isUp)
             .map(NodeStatus::health)
-            .filter(Health::isReaderServing)
-            .map(Health::readerBuckets)
+            .filter(report -> report.reader().isReaderServing())
+            .map(report -> report.reader().readerBuckets())
             .toList());
   }
 

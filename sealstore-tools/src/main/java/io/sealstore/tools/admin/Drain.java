@@ -83,8 +83,10 @@ public final class Drain {
         status.layout().stripes().stream().flatMap(stripe -> stripe.getNodeIds().stream()).toList();
     List<String> rejectedIds =
         status.nodes().stream()
-            .filter(
-                node -> node.isUp() && (node.health().isDiskSlow() || node.health().isDiskFull()))
+            .filter(node ->
+                node.isUp()
+                    && (node.health().storage().isDiskSlow()
+                        || node.health().storage().isDiskFull()))
             .map(node -> node.member().nodeId())
             .filter(id -> !replicaIds.contains(id))
             .toList();

@@ -62,7 +62,7 @@ public final class LogTimeAdmin {
     return admin.fetchNewestStatus().stream()
         .flatMap(status -> status.nodes().stream())
         .filter(NodeStatus::isUp)
-        .filter(node -> node.health().isReaderServing())
+        .filter(node -> node.health().reader().isReaderServing())
         .map(node -> node.member().nodeId())
         .toList();
   }

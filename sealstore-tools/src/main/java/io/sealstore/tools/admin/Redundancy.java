@@ -78,7 +78,7 @@ final class Redundancy {
       if (!nodeStatus.get().isReachable()) {
         return Optional.of("node=" + node.id() + " accepts no connections at its address");
       }
-      if (node.hasRole(Role.READER) && !health.isReaderServing()) {
+      if (node.hasRole(Role.READER) && !health.reader().isReaderServing()) {
         return Optional.of(
             "reader="
                 + node.id()
@@ -154,9 +154,9 @@ final class Redundancy {
   private static List<BucketRange> listServedRanges(
       ClusterStatus status, Predicate<String> isCounted) {
     return status.nodes().stream()
-        .filter(node -> node.isUp() && node.health().isReaderServing())
+        .filter(node -> node.isUp() && node.health().reader().isReaderServing())
         .filter(node -> isCounted.test(node.member().nodeId()))
-        .map(node -> node.health().readerBuckets())
+        .map(node -> node.health().reader().readerBuckets())
         .toList();
   }
 
@@ -170,7 +170,8 @@ final class Redundancy {
 
   private static Set<Member> getCompleteMembers(ClusterStatus status) {
     return status.nodes().stream()
-        .filter(node -> node.isUp() && node.health().repairedEpoch() >= status.layout().epoch())
+        .filter(node ->
+            node.isUp() && node.health().storage().repairedEpoch() >= status.layout().epoch())
         .map(NodeStatus::member)
         .collect(toSet());
   }

@@ -79,7 +79,7 @@ public final class Reload {
         continue;
       }
       // A former member can hold the last copies of entries that its successor has yet to repair.
-      boolean mayHoldEntries = node.health().isStorageReady() || node.silenceMillis() < 0;
+      boolean mayHoldEntries = node.health().storage().isStorageReady() || node.silenceMillis() < 0;
       int requiredCount = node.isUp() ? 2 * layout.tolerance() + 1 : layout.getQuorumSize();
       if (mayHoldEntries && !Redundancy.hasCompleteReplicas(status, requiredCount)) {
         throw createOmissionFailure(
@@ -89,7 +89,7 @@ public final class Reload {
                 + " repaired members; start it if they cannot repair without it");
       }
       if (node.isUp()
-          && node.health().isReaderServing()
+          && node.health().reader().isReaderServing()
           && !Redundancy.areBucketsServed(status, isConfigured)) {
         throw createOmissionFailure(nodeId, "run 'sealstore drain' first");
       }
@@ -122,7 +122,7 @@ public final class Reload {
         .filter(reader ->
             Redundancy.findNode(status, reader.id())
                 .filter(NodeStatus::isUp)
-                .map(node -> node.health().readerBuckets())
+                .map(node -> node.health().reader().readerBuckets())
                 .filter(buckets ->
                     !buckets.equals(BucketRange.ofShard(reader.shard(), config.shards())))
                 .isPresent())

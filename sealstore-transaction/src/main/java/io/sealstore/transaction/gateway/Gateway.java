@@ -1,6 +1,6 @@
 package io.sealstore.transaction.gateway;
 
-import static io.sealstore.transaction.gateway.AdmissionControl.hasOnlyDeletes;
+import static io.sealstore.transaction.gateway.admission.AdmissionControl.hasOnlyDeletes;
 
 import io.sealstore.Key;
 import io.sealstore.log.BatchSlots;
@@ -25,7 +25,23 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
-import io.sealstore.transaction.gateway.ClientCall.Kind;
+import io.sealstore.transaction.gateway.admission.AdmissionControl;
+import io.sealstore.transaction.gateway.admission.ClientCall;
+import io.sealstore.transaction.gateway.admission.ClientCall.Kind;
+import io.sealstore.transaction.gateway.admission.ClientSession;
+import io.sealstore.transaction.gateway.commit.CommitBatcher;
+import io.sealstore.transaction.gateway.commit.ConditionChecker;
+import io.sealstore.transaction.gateway.commit.PinWriter;
+import io.sealstore.transaction.gateway.commit.Purger;
+import io.sealstore.transaction.gateway.commit.ReservationRelay;
+import io.sealstore.transaction.gateway.feed.ChangeFeedService;
+import io.sealstore.transaction.gateway.read.BarrierClock;
+import io.sealstore.transaction.gateway.read.LogTicker;
+import io.sealstore.transaction.gateway.read.ReadRouter;
+import io.sealstore.transaction.gateway.read.ReaderCalls;
+import io.sealstore.transaction.gateway.read.ReaderPool;
+import io.sealstore.transaction.gateway.read.RemoteReader;
+import io.sealstore.transaction.gateway.read.SnapshotResolver;
 import io.sealstore.transaction.gateway.request.KeyCloser;
 import io.sealstore.transaction.gateway.request.RequestContext;
 import java.util.List;

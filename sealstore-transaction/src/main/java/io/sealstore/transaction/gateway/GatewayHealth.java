@@ -9,10 +9,15 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.GatewayState;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.gateway.admission.AdmissionControl;
+import io.sealstore.transaction.gateway.commit.CommitBatcher;
+import io.sealstore.transaction.gateway.read.ReadProber;
+import io.sealstore.transaction.gateway.read.ReadRouter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +30,7 @@ import java.util.TreeMap;
  */
 final class GatewayHealth {
   /** Within this time the other gateways report a stall that they share, or their recovery. */
-  private static final long REPORT_DELAY_NANOS = 5 * Timing.HEARTBEAT_INTERVAL_NANOS;
+  private static final long REPORT_DELAY_NANOS = 5 * DetectionTiming.HEARTBEAT_INTERVAL_NANOS;
 
   private record ReceivedSummary(long receiveNanos, GatewaySummary summary) {}
 
@@ -56,7 +61,7 @@ final class GatewayHealth {
       DiskPressureTracker diskPressure) {
     this.context = context;
     this.environment = context.environment();
-    this.clock = new PauseAwareClock(environment, Timing.HEARTBEAT_INTERVAL_NANOS);
+    this.clock = new PauseAwareClock(environment, DetectionTiming.HEARTBEAT_INTERVAL_NANOS);
     this.admission = admission;
     this.batcher = batcher;
     this.diskPressure = diskPressure;
@@ -74,9 +79,9 @@ final class GatewayHealth {
         "Commits, and reads of every shard, complete",
         () ->
             !context.health().isStopping
-                && stallNanos < Timing.STALL_TIMEOUT_NANOS + REPORT_DELAY_NANOS);
+                && stallNanos < DetectionTiming.STALL_TIMEOUT_NANOS + REPORT_DELAY_NANOS);
     environment.addMessageHandler(GatewaySummary.class, (_, summary) -> handleSummary(summary));
-    environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::checkHealth);
+    environment.scheduleRepeatedly(DetectionTiming.HEARTBEAT_INTERVAL_NANOS, this::checkHealth);
   }
 
   /** Tells the heartbeats and the clients of a change. */
@@ -84,7 +89,7 @@ final class GatewayHealth {
     int weight = getWeight();
     boolean mustMostClientsLeave = weight <= context.health().gateway.weight() / 2;
     // A new epoch does not speed up a saturated link, and the entries on it would be sent again.
-    boolean isStalled = stallNanos >= Timing.STALL_TIMEOUT_NANOS + computeLinkDelayNanos();
+    boolean isStalled = stallNanos >= DetectionTiming.STALL_TIMEOUT_NANOS + computeLinkDelayNanos();
     context.health().gateway = new GatewayState(isStalled, weight, latencyWeight.getLatencyNanos());
     weightsByGatewayId.put(environment.getSelf().nodeId(), weight);
     admission.setWeights(
@@ -119,13 +124,14 @@ final class GatewayHealth {
     // A summary from before a stall does not show that another gateway works now.
     summariesByServerId
         .values()
-        .removeIf(received -> tickNanos - received.receiveNanos() > Timing.STALL_TIMEOUT_NANOS);
+        .removeIf(
+            received -> tickNanos - received.receiveNanos() > DetectionTiming.STALL_TIMEOUT_NANOS);
     batcher.appends.advanceTime(tickNanos);
     admission.requests.advanceTime(tickNanos);
     // At a fixed time within the tick, a probe could always miss a periodic pause of this process.
     prober.advanceTime(
         tickNanos,
-        environment.getRandom().nextLong(Timing.HEARTBEAT_INTERVAL_NANOS / 2),
+        environment.getRandom().nextLong(DetectionTiming.HEARTBEAT_INTERVAL_NANOS / 2),
         /* probesAllShards= */ admission.requests.getWaitNanos() > 0);
     // Commits that wait for disk space would wait at any gateway.
     stallNanos =
@@ -146,7 +152,7 @@ final class GatewayHealth {
     if (isOutage || isExcluded) {
       lastOutageNanos = environment.getNanoTime();
     }
-    if (stallNanos < Timing.STALL_TIMEOUT_NANOS || isOutage) {
+    if (stallNanos < DetectionTiming.STALL_TIMEOUT_NANOS || isOutage) {
       lagStartNanos = clock.getTickNanos();
       isExcluded = false;
       return;

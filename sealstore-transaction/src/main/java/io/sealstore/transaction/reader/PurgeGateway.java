@@ -1,8 +1,8 @@
 package io.sealstore.transaction.reader;
 
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
-import io.sealstore.protocol.runtime.Timing;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ final class PurgeGateway {
   @Nullable Peer findGateway() {
     pollNanosByGateway
         .values()
-        .removeIf(nanos -> lastPollNanos - nanos > Timing.REPORT_EXPIRY_NANOS);
+        .removeIf(nanos -> lastPollNanos - nanos > DetectionTiming.REPORT_EXPIRY_NANOS);
     if (!pollNanosByGateway.containsKey(chosenGateway)) {
       List<Peer> gateways = List.copyOf(pollNanosByGateway.keySet());
       chosenGateway =

@@ -2,7 +2,7 @@ package io.sealstore.transaction.reservation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.LoadTiming;
 import io.sealstore.transaction.reservation.Reservation.Access;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,7 +70,7 @@ final class LongAttempts {
         continue;
       }
       long remainingNanos = getRemainingNanos(predecessor, nowNanos);
-      boolean isOverdue = remainingNanos < -Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+      boolean isOverdue = remainingNanos < -LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
       if (waitNanos + Math.max(0, remainingNanos) > maxWaitNanos
           || (isOverdue && nowNanos - waiter.preemptionNanos >= 0)) {
         excess.add(predecessor);

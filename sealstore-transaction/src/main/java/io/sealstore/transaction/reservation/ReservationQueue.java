@@ -11,6 +11,7 @@ import io.sealstore.protocol.message.ReaderMessage.RelayedRelease;
 import io.sealstore.protocol.message.ReaderMessage.RelayedReserve;
 import io.sealstore.protocol.message.ReaderMessage.ReservationDecision;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.LoadTiming;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
@@ -304,7 +305,7 @@ public final class ReservationQueue {
           && reservationsById.containsKey(waiter.id)) {
 
         dismissLongAttempts(
-            waiter, waiter.deadlineNanos - Timing.MAX_CLIENT_ROUND_TRIP_NANOS - nowNanos);
+            waiter, waiter.deadlineNanos - LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS - nowNanos);
       }
     }
     if (!reservationsById.isEmpty()) {
@@ -412,7 +413,7 @@ public final class ReservationQueue {
     reservation.deadlineNanos =
         reservation.grantNanos
             + reservation.getAttemptNanos() * 3 / 2
-            + Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+            + LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
     heldReads.addHolder(reservation);
     grantCounter.increment();
     sendDecision(reservation, Status.GRANTED);

@@ -8,9 +8,9 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** A client's end of a connection. Each message leaves {@link #messageBytes} unread. */
-final class RecordingPeer implements Peer {
-  final Queue<Message> messages = new ArrayDeque<>();
-  final Queue<Overload> notices = new ArrayDeque<>();
+public final class RecordingPeer implements Peer {
+  public final Queue<Message> messages = new ArrayDeque<>();
+  public final Queue<Overload> notices = new ArrayDeque<>();
   long messageBytes;
   long queuedBytes;
 

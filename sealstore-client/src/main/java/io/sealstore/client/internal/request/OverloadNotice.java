@@ -1,7 +1,7 @@
 package io.sealstore.client.internal.request;
 
 import io.sealstore.protocol.message.ClientMessage.Overload;
-import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.LoadTiming;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ final class OverloadNotice {
   void renew(Overload newOverload, long nowNanos) {
     overload = newOverload;
     receivedNanos = nowNanos;
-    expiryNanos = nowNanos + Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+    expiryNanos = nowNanos + LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
   }
 
   boolean isValid(long nowNanos) {

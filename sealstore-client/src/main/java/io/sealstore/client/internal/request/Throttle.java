@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.LoadTiming;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.LinkedHashSet;
@@ -33,10 +34,10 @@ public final class Throttle {
   private final Set<Request> waitingRequests = new LinkedHashSet<>();
   private OverloadNotice notice = new OverloadNotice();
   private int windowCount = MAX_UNANSWERED_COUNT;
-  private long minDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+  private long minDelayNanos = LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
 
   /** Replaces {@link #minDelayNanos} after a period without an overload, which adds a queue. */
-  private long periodMinDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+  private long periodMinDelayNanos = LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
 
   private long periodStartNanos;
   private long intervalStartNanos;
@@ -53,7 +54,7 @@ public final class Throttle {
 
   boolean allowsRequest(long nowNanos, RandomGenerator random) {
     boolean isOverloaded = notice.isValid(nowNanos);
-    if (nowNanos - intervalStartNanos >= 2 * Timing.LOAD_SAMPLE_INTERVAL_NANOS) {
+    if (nowNanos - intervalStartNanos >= 2 * LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS) {
       expireMinDelay(nowNanos, isOverloaded);
       windowCount = isOverloaded ? computeWindowCount(nowNanos) : MAX_UNANSWERED_COUNT;
       intervalStartNanos = nowNanos;
@@ -66,7 +67,7 @@ public final class Throttle {
   /** Forgets what the connection's previous gateway said. */
   void changeGateway(OverloadNotice gatewayNotice) {
     notice = gatewayNotice;
-    minDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+    minDelayNanos = LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
     periodMinDelayNanos = minDelayNanos;
     windowCount = MAX_UNANSWERED_COUNT;
     servedCount = 0;
@@ -128,7 +129,7 @@ public final class Throttle {
               wasWindowFull,
               waitingRequests.size(),
               unreportedRefusalCount));
-      nextReportNanos = nowNanos + Timing.LOAD_SAMPLE_INTERVAL_NANOS;
+      nextReportNanos = nowNanos + LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS;
       hasReportedQueue = !waitingRequests.isEmpty();
       wasWindowFull = false;
       unreportedRefusalCount = 0;
@@ -140,7 +141,7 @@ public final class Throttle {
       periodStartNanos = nowNanos;
     } else if (nowNanos - periodStartNanos >= Timing.SETTLING_TIME_NANOS) {
       minDelayNanos = periodMinDelayNanos;
-      periodMinDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+      periodMinDelayNanos = LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
       periodStartNanos = nowNanos;
     }
   }

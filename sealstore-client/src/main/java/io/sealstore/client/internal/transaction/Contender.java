@@ -13,7 +13,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
-import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.LoadTiming;
 import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
@@ -130,7 +130,7 @@ final class Contender {
       return;
     }
     long turnNanos = session.environment.getNanoTime() - grantNanos;
-    lostTurnNanos = turnNanos > Timing.MAX_CLIENT_ROUND_TRIP_NANOS ? turnNanos : 0;
+    lostTurnNanos = turnNanos > LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS ? turnNanos : 0;
     if (reply.isFromLog()) {
       session.setReservedCauseHash(causeHash);
       reservationId = NO_RESERVATION;

@@ -2,7 +2,7 @@ package io.sealstore.log.layout.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.DetectionTiming;
 
 /**
  * The timing of failure detection and reconfiguration (journal/failure-detection.md).
@@ -28,7 +28,7 @@ public record LayoutSettings(
   public static final LayoutSettings DEFAULT =
       new LayoutSettings(
           /* tickNanos= */ MILLISECONDS.toNanos(25),
-          /* heartbeatIntervalNanos= */ Timing.HEARTBEAT_INTERVAL_NANOS,
+          /* heartbeatIntervalNanos= */ DetectionTiming.HEARTBEAT_INTERVAL_NANOS,
           /* silenceTimeoutNanos= */ MILLISECONDS.toNanos(500),
           /* stallTimeoutNanos= */ MILLISECONDS.toNanos(1000),
           /* replacementDelayNanos= */ MILLISECONDS.toNanos(1000),

@@ -53,24 +53,24 @@ public final class LagDetector {
     Health health = monitor.getHealth(nodeId);
     boolean isReachable = monitor.isReachable(nodeId);
     return health.withProgress(
-        isReachable && !isReplicaLagging(nodeId) ? health.repairedEpoch() : 0,
-        isReachable && !isReaderLagging(nodeId) && health.isReaderServing());
+        isReachable && !isReplicaLagging(nodeId) ? health.storage().repairedEpoch() : 0,
+        isReachable && !isReaderLagging(nodeId) && health.reader().isReaderServing());
   }
 
   private boolean isReaderLagging(String nodeId) {
     Health health = monitor.getHealth(nodeId);
     return monitor.isUp(nodeId)
-        && health.isReaderServing()
-        && isBehind(health, health.appliedOffset() + 1);
+        && health.reader().isReaderServing()
+        && isBehind(health, health.reader().appliedOffset() + 1);
   }
 
   public boolean isReplicaLagging(String nodeId) {
     Health health = monitor.getHealth(nodeId);
     Member member = monitor.findRunningMember(nodeId);
     return member != null
-        && health.isStorageReady()
-        && health.missingOffset() == 0
-        && isBehind(health, health.durableEndOffset())
+        && health.storage().isStorageReady()
+        && health.storage().missingOffset() == 0
+        && isBehind(health, health.storage().durableEndOffset())
         && cluster.getLayout().findStripeIndex(member) >= 0;
   }
 
@@ -88,7 +88,7 @@ public final class LagDetector {
   public void sampleWatermark() {
     watermarks.addLast(
         monitor.listLiveNodeIds(Role.READER).stream()
-            .mapToLong(nodeId -> monitor.getHealth(nodeId).appliedOffset() + 1)
+            .mapToLong(nodeId -> monitor.getHealth(nodeId).reader().appliedOffset() + 1)
             .reduce(progress.getWatermark(), Math::max));
     if (watermarks.size() > sampleCount) {
       watermarks.removeFirst();

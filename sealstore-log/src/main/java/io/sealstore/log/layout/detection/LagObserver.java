@@ -4,6 +4,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.protocol.message.LayoutMessage.LagNotice;
 import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 
@@ -13,7 +14,7 @@ import io.sealstore.protocol.runtime.Timing;
  */
 final class LagObserver {
   private static final long MAX_INTERVAL_COUNT =
-      Timing.MAX_LAG_NANOS / Timing.HEARTBEAT_INTERVAL_NANOS;
+      Timing.MAX_LAG_NANOS / DetectionTiming.HEARTBEAT_INTERVAL_NANOS;
 
   private final NodeHealth health;
   private long intervalsWithoutRelease;

@@ -261,7 +261,9 @@ public final class NodeMonitor {
     if (heartbeat.epoch() == layout.epoch()) {
       Health health = heartbeat.health();
       witnessedWatermark =
-          Math.max(witnessedWatermark, Math.max(health.watermark(), health.appliedOffset() + 1));
+          Math.max(
+              witnessedWatermark,
+              Math.max(health.sequencer().watermark(), health.reader().appliedOffset() + 1));
     }
     observation.heartbeat = heartbeat;
     observation.heartbeatNanos = clock.getNanoTime();

@@ -115,8 +115,8 @@ public final class ProgressMonitor {
    */
   public boolean isAwaitingOnlySlowDisks() {
     return isAwaitingDisks()
-        && hasQuorumsWithout(
-            health -> health.isDiskStalled() || (health.isDiskBusy() && !health.isDiskSlow()))
+        && hasQuorumsWithout(health ->
+            health.isDiskStalled() || (health.isDiskBusy() && !health.storage().isDiskSlow()))
         && getStallNanos(progressNanos) < Timing.SETTLING_TIME_NANOS;
   }
 
@@ -145,7 +145,7 @@ public final class ProgressMonitor {
     boolean isStalled =
         (isLogStalled() || stalledGatewayIds.size() > workingGatewayIds.size())
             && cluster.getLayout().isBootstrapped()
-            && hasQuorumsWithout(Health::isDiskFull);
+            && hasQuorumsWithout(report -> report.storage().isDiskFull());
     long nowNanos = clock.getNanoTime();
     if (!isStalled) {
       progressNanos = nowNanos;
@@ -212,8 +212,8 @@ public final class ProgressMonitor {
     return BucketRange.ALL.isCoveredBy(
         monitor.listLiveNodeIds(Role.READER).stream()
             .map(monitor::getHealth)
-            .filter(health -> health.isReaderServing() && !health.isStopping())
-            .map(Health::readerBuckets)
+            .filter(health -> health.reader().isReaderServing() && !health.isStopping())
+            .map(report -> report.reader().readerBuckets())
             .toList());
   }
 
@@ -238,11 +238,11 @@ public final class ProgressMonitor {
     }
     if (heartbeat.node().equals(layout.sequencer())) {
       Health health = heartbeat.health();
-      if (health.watermark() > watermark) {
-        watermark = health.watermark();
+      if (health.sequencer().watermark() > watermark) {
+        watermark = health.sequencer().watermark();
         unreleasedHeartbeatCount = 0;
       }
-      unreleasedHeartbeatCount += health.nextOffset() > watermark ? 1 : 0;
+      unreleasedHeartbeatCount += health.sequencer().nextOffset() > watermark ? 1 : 0;
     }
     Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
     if (node != null

@@ -72,8 +72,8 @@ public final class CandidateSelector {
     Health health = monitor.getHealth(nodeId);
     boolean isReady =
         switch (role) {
-          case LAYOUT -> health.storedEpoch() >= 0;
-          case STORAGE -> health.isStorageReady();
+          case LAYOUT -> health.layout().storedEpoch() >= 0;
+          case STORAGE -> health.storage().isStorageReady();
           case SEQUENCER, READER, GATEWAY -> true;
         };
     return isReady && health.canWriteState(role) ? monitor.findRunningMember(nodeId) : null;
@@ -110,11 +110,12 @@ public final class CandidateSelector {
               node.failureDomain(),
               isPreferred,
               isLeavingGroup
-                  || (role == Role.STORAGE && (health.isDiskFull() || health.isDiskSlow())),
+                  || (role == Role.STORAGE
+                      && (health.storage().isDiskFull() || health.storage().isDiskSlow())),
               drainedNodes.wasDrained(node.id()),
               !isOutage
                   && monitor.isUp(member)
-                  && health.repairedEpoch() >= cluster.getLayout().epoch(),
+                  && health.storage().repairedEpoch() >= cluster.getLayout().epoch(),
               role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
     }
     // A member that this server has no configuration for stays until f+1 servers lack it too.
@@ -176,7 +177,9 @@ public final class CandidateSelector {
       return !hasRestarted && !history.isQuarantined(nodeId) && !detector.isSuspectedByAny(nodeId);
     }
     return (isOutage || !history.isQuarantined(nodeId))
-        && (hasRestarted || role != Role.STORAGE || !monitor.getHealth(nodeId).isDiskFull());
+        && (hasRestarted
+            || role != Role.STORAGE
+            || !monitor.getHealth(nodeId).storage().isDiskFull());
   }
 
   private Map<String, Member> getNamedMembers(Role role) {

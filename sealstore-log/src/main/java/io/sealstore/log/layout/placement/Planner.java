@@ -193,7 +193,7 @@ public final class Planner {
       }
       for (Member replica : stripe.members()) {
         if (monitor.isUp(replica)
-            && monitor.getHealth(replica.nodeId()).sealedEpoch() >= layout.epoch()) {
+            && monitor.getHealth(replica.nodeId()).storage().sealedEpoch() >= layout.epoch()) {
           return Optional.of("the epoch is sealed on " + replica.nodeId());
         }
       }
@@ -207,8 +207,8 @@ public final class Planner {
   /** Returns false if full disks keep {@code stripe} from having f+1 members that accept writes. */
   public boolean hasDiskSpace(Group stripe) {
     return stripe.getNodeIds().stream()
-            .filter(
-                nodeId -> !monitor.getHealth(nodeId).isDiskFull() && !detector.hasFailed(nodeId))
+            .filter(nodeId ->
+                !monitor.getHealth(nodeId).storage().isDiskFull() && !detector.hasFailed(nodeId))
             .count()
         >= cluster.getLayout().getQuorumSize();
   }
@@ -253,7 +253,7 @@ public final class Planner {
                   .distinct()
                   .filter(nodeId ->
                       !detector.hasFailed(nodeId)
-                          && monitor.getHealth(nodeId).disk().acceptsCopies())
+                          && monitor.getHealth(nodeId).storage().disk().acceptsCopies())
                   .toList();
           int holderCount = acceptingIds.stream().anyMatch(stripe::hasNode) ? 1 : 0;
           return acceptingIds.size() - holderCount >= layout.tolerance();
@@ -339,10 +339,10 @@ public final class Planner {
     if (health.isDiskStalled()) {
       return member.nodeId() + " has a disk that hangs";
     }
-    if (health.isDiskSlow()) {
+    if (health.storage().isDiskSlow()) {
       return member.nodeId() + " has a slow disk";
     }
-    if (health.isDiskFull() || health.isLayoutDiskFull()) {
+    if (health.storage().isDiskFull() || health.layout().isLayoutDiskFull()) {
       return member.nodeId() + " has a full disk";
     }
     return member.nodeId()

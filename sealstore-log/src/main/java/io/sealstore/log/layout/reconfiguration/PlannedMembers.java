@@ -105,7 +105,7 @@ final class PlannedMembers {
           Health health = monitor.getHealth(nodeId);
           return !sealRound.hasReplied(nodeId)
               && monitor.isUp(nodeId)
-              && health.isStorageReady()
+              && health.storage().isStorageReady()
               && health.canWriteState(Role.STORAGE);
         });
   }
@@ -147,8 +147,8 @@ final class PlannedMembers {
         .filter(nodeId -> {
           Health health = monitor.getHealth(nodeId);
           return findIdleReplica(nodeId) != null
-              && health.isStorageReady()
-              && health.disk().acceptsCopies();
+              && health.storage().isStorageReady()
+              && health.storage().disk().acceptsCopies();
         })
         .toList();
   }

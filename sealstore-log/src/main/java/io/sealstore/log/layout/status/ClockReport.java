@@ -32,8 +32,8 @@ final class ClockReport {
         clockMillisByNodeId.put(
             node.member().nodeId(), node.health().wallClockMillis() + node.silenceMillis());
       }
-      if (node.isUp() && node.health().isReaderServing()) {
-        logTimeMillis = Math.max(logTimeMillis, node.health().logTimeMillis());
+      if (node.isUp() && node.health().reader().isReaderServing()) {
+        logTimeMillis = Math.max(logTimeMillis, node.health().reader().logTimeMillis());
       }
     }
     layout.stripes().forEach(stripe -> addBounds(topology, layout.tolerance(), stripe));

@@ -10,9 +10,9 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
-import io.sealstore.protocol.runtime.Timing;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -42,13 +42,14 @@ public final class DiskBudgetReporter {
     this.cluster = cluster;
     this.monitor = monitor;
     environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
-    environment.scheduleRepeatedly(Timing.STALL_TIMEOUT_NANOS, this::updateBudget);
+    environment.scheduleRepeatedly(DetectionTiming.STALL_TIMEOUT_NANOS, this::updateBudget);
   }
 
   private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
     Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
-    if (node != null && heartbeat.health().checkpointBytes() > 0) {
-      recentBytesByShard.merge(node.shard(), heartbeat.health().checkpointBytes(), Math::max);
+    if (node != null && heartbeat.health().reader().checkpointBytes() > 0) {
+      recentBytesByShard.merge(
+          node.shard(), heartbeat.health().reader().checkpointBytes(), Math::max);
     }
     // A server that has yet to hear from the replicas must not contradict the others.
     if (node == null || replicaIdsByFileSystem.isEmpty() || !informedNodeIds.add(node.id())) {
@@ -59,7 +60,8 @@ public final class DiskBudgetReporter {
     }
     if (node.hasRole(Role.STORAGE)) {
       Set<String> replicaIds =
-          replicaIdsByFileSystem.getOrDefault(heartbeat.health().disk().fileSystemId(), Set.of());
+          replicaIdsByFileSystem.getOrDefault(
+              heartbeat.health().storage().disk().fileSystemId(), Set.of());
       // A spare is judged by the share that it would have in addition to the replicas.
       int shareCount = replicaIds.size() + (replicaIds.contains(node.id()) ? 0 : 1);
       long stripeBytes = budget.checkpointBytes() / cluster.getLayout().stripes().size();
@@ -76,7 +78,7 @@ public final class DiskBudgetReporter {
     int overheadBytes = 0;
     int stripeCount = cluster.getLayout().stripes().size();
     for (Member replica : Membership.of(cluster.getLayout()).getReplicas()) {
-      DiskSpace disk = monitor.getHealth(replica.nodeId()).disk();
+      DiskSpace disk = monitor.getHealth(replica.nodeId()).storage().disk();
       if (monitor.isUp(replica) && !disk.equals(DiskSpace.UNKNOWN)) {
         replicaIdsByFileSystem
             .computeIfAbsent(disk.fileSystemId(), _ -> new HashSet<>())
@@ -90,7 +92,9 @@ public final class DiskBudgetReporter {
     // system keep different numbers of trimmed files, so only the mean of their shares is steady.
     for (Set<String> replicaIds : replicaIdsByFileSystem.values()) {
       long sumBytes =
-          replicaIds.stream().mapToLong(id -> monitor.getHealth(id).disk().capacityBytes()).sum();
+          replicaIds.stream()
+              .mapToLong(id -> monitor.getHealth(id).storage().disk().capacityBytes())
+              .sum();
       capacityBytes = Math.min(capacityBytes, stripeCount * sumBytes / replicaIds.size());
     }
     budget = new DiskBudget(capacityBytes, headroomBytes, updateCheckpointBytes(), overheadBytes);

@@ -42,11 +42,11 @@ public final class DiskPressureReporter {
     boolean acceptsDeletes = true;
     boolean fitsCheckpoint = true;
     for (Group stripe : cluster.getLayout().stripes()) {
-      List<String> replicaIds = listLiveReplicas(stripe, Health::isDiskFull);
+      List<String> replicaIds = listLiveReplicas(stripe, report -> report.storage().isDiskFull());
       if (!replicaIds.isEmpty() && !planner.hasDiskSpace(stripe)) {
         fullNodeIds.addAll(replicaIds);
-        acceptsDeletes &= hasQuorum(stripe, health -> health.disk().acceptsDeletes());
-        fitsCheckpoint &= hasQuorum(stripe, health -> health.disk().fitsCheckpoint());
+        acceptsDeletes &= hasQuorum(stripe, health -> health.storage().disk().acceptsDeletes());
+        fitsCheckpoint &= hasQuorum(stripe, health -> health.storage().disk().fitsCheckpoint());
       }
     }
     if (!fullNodeIds.isEmpty()) {

@@ -69,7 +69,7 @@ final class RedundancyReporter {
   private void addMissingEntry(int stripeIndex, Group stripe, List<Problem> problems) {
     List<Long> offsets =
         stripe.getNodeIds().stream()
-            .map(nodeId -> monitor.getHealth(nodeId).missingOffset())
+            .map(nodeId -> monitor.getHealth(nodeId).storage().missingOffset())
             .distinct()
             .toList();
     if (offsets.size() == 1 && offsets.getFirst() > 0) {
@@ -97,8 +97,8 @@ final class RedundancyReporter {
               describeMemberRemedy(role, group, fullSize, isRefused)));
     }
     List<String> fullIds =
-        group.selectNodeIds(
-            member -> role == Role.STORAGE && monitor.getHealth(member.nodeId()).isDiskFull());
+        group.selectNodeIds(member ->
+            role == Role.STORAGE && monitor.getHealth(member.nodeId()).storage().isDiskFull());
     if (!fullIds.isEmpty()) {
       return Optional.of(
           new Problem(
@@ -108,7 +108,9 @@ final class RedundancyReporter {
     List<String> unrepairedIds =
         group.selectNodeIds(member -> {
           Health health = lags.getVerifiedHealth(member.nodeId());
-          return (role == Role.LAYOUT ? health.storedEpoch() : health.repairedEpoch())
+          return (role == Role.LAYOUT
+                  ? health.layout().storedEpoch()
+                  : health.storage().repairedEpoch())
               < layout.epoch();
         });
     return unrepairedIds.isEmpty()

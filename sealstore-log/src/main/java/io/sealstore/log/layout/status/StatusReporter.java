@@ -106,7 +106,7 @@ public final class StatusReporter {
             .toList();
     long trimOffset =
         nodes.stream()
-            .mapToLong(node -> node.health().trimOffset())
+            .mapToLong(node -> node.health().storage().trimOffset())
             .reduce(layout.trimOffset(), Math::max);
     return new ClusterStatus(
         layout.withHistory(layout.history().withWitnessKey(LogHistory.NO_KEY)),
@@ -126,7 +126,8 @@ public final class StatusReporter {
       Group stripe = layout.stripes().get(index);
       List<String> fullIds =
           stripe.selectNodeIds(member ->
-              monitor.isUp(member.nodeId()) && monitor.getHealth(member.nodeId()).isDiskFull());
+              monitor.isUp(member.nodeId())
+                  && monitor.getHealth(member.nodeId()).storage().isDiskFull());
       if (!planner.hasStripeQuorum(stripe)) {
         problems.add(quorums.describeMissingQuorum("Stripe " + index, Role.STORAGE, stripe));
       } else if (!fullIds.isEmpty() && !planner.hasDiskSpace(stripe)) {
@@ -176,7 +177,8 @@ public final class StatusReporter {
       return describeInterruption(layout, "no gateway completes requests");
     }
     List<String> busyIds =
-        selectLiveNodeIds(Role.STORAGE, health -> health.isDiskBusy() || health.isDiskSlow());
+        selectLiveNodeIds(
+            Role.STORAGE, health -> health.isDiskBusy() || health.storage().isDiskSlow());
     return new Problem(
         "Commits wait for the disks of "
             + (busyIds.isEmpty() ? "the replicas" : "nodes=" + busyIds)
@@ -200,8 +202,8 @@ public final class StatusReporter {
         topology.getNodeIds(Role.READER).stream()
             .filter(monitor::isUp)
             .map(lags::getVerifiedHealth)
-            .filter(Health::isReaderServing)
-            .map(Health::readerBuckets)
+            .filter(report -> report.reader().isReaderServing())
+            .map(report -> report.reader().readerBuckets())
             .toList();
     for (Topology.Node reader : topology.getNodes(Role.READER)) {
       readerIdsByShard.computeIfAbsent(reader.shard(), _ -> new ArrayList<>()).add(reader.id());
@@ -231,8 +233,9 @@ public final class StatusReporter {
     boolean haveFormerBuckets =
         runningIds.stream()
             .map(monitor::getHealth)
-            .allMatch(
-                health -> health.isReaderServing() && !health.readerBuckets().equals(buckets));
+            .allMatch(health ->
+                health.reader().isReaderServing()
+                    && !health.reader().readerBuckets().equals(buckets));
     return haveFormerBuckets
         ? "Its readers still hold their former buckets. Run 'sealstore restart %s'."
             .formatted(String.join(" ", runningIds))
@@ -246,7 +249,7 @@ public final class StatusReporter {
         nodeIds.stream()
             .filter(id -> monitor.isUp(id) && monitor.getHealth(id).isDiskStalled())
             // Their writes wait for space.
-            .filter(id -> !monitor.getHealth(id).isLayoutDiskFull())
+            .filter(id -> !monitor.getHealth(id).layout().isLayoutDiskFull())
             .toList();
     if (!stalledIds.isEmpty()) {
       problems.add(
@@ -254,7 +257,7 @@ public final class StatusReporter {
               "The disks of nodes=" + stalledIds + " hang, so they count as failed members.",
               "Repair the disks, and the nodes continue without a restart. Otherwise stop and replace them."));
     }
-    List<String> slowIds = selectLiveNodeIds(Role.STORAGE, Health::isDiskSlow);
+    List<String> slowIds = selectLiveNodeIds(Role.STORAGE, report -> report.storage().isDiskSlow());
     if (!slowIds.isEmpty()) {
       problems.add(
           new Problem(
@@ -308,7 +311,7 @@ public final class StatusReporter {
   }
 
   private void addFullReaders(List<Problem> problems) {
-    List<String> fullIds = selectLiveNodeIds(Role.READER, Health::isMemoryFull);
+    List<String> fullIds = selectLiveNodeIds(Role.READER, report -> report.reader().isMemoryFull());
     if (!fullIds.isEmpty()) {
       problems.add(
           new Problem(
@@ -320,7 +323,8 @@ public final class StatusReporter {
   }
 
   private void addFullLayoutServers(List<Problem> problems) {
-    List<String> fullIds = selectLiveNodeIds(Role.LAYOUT, Health::isLayoutDiskFull);
+    List<String> fullIds =
+        selectLiveNodeIds(Role.LAYOUT, report -> report.layout().isLayoutDiskFull());
     if (!fullIds.isEmpty()) {
       problems.add(
           new Problem(
@@ -336,7 +340,8 @@ public final class StatusReporter {
   }
 
   private void addIncompleteRestore(List<Problem> problems) {
-    if (!selectLiveNodeIds(Role.READER, Health::hasIncompleteRestore).isEmpty()) {
+    if (!selectLiveNodeIds(Role.READER, report -> report.reader().hasIncompleteRestore())
+        .isEmpty()) {
       problems.add(
           new Problem(
               "The cluster holds an incomplete restore, and refuses reads.",

@@ -5,8 +5,8 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.runtime.Timing;
 
 /**
  * An upper bound of this node's part of the next checkpoints: the last reported size, plus every
@@ -97,7 +97,7 @@ final class CheckpointReserve {
       shareCount = Math.max(shareCount, report.shareCount());
     } else {
       shareCount = report.shareCount();
-      reportExpiryNanos = environment.getNanoTime() + Timing.REPORT_EXPIRY_NANOS;
+      reportExpiryNanos = environment.getNanoTime() + DetectionTiming.REPORT_EXPIRY_NANOS;
       trendBytes = 2 * Math.clamp(report.checkpointBytes() - reportedBytes, 0, bytesSinceReport);
       reportedBytes = report.checkpointBytes();
       bytesSinceReport = 0;

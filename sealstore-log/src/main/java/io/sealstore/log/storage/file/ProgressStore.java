@@ -3,7 +3,7 @@ package io.sealstore.log.storage.file;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
-import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import java.util.function.Supplier;
 
 /**
@@ -26,7 +26,9 @@ final class ProgressStore {
   ProgressStore(NodeContext context, Disk disk) {
     this.disk = disk;
     this.file = new ProgressFile(DiskOwner.of(context));
-    context.environment().scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::handleTick);
+    context
+        .environment()
+        .scheduleRepeatedly(DetectionTiming.HEARTBEAT_INTERVAL_NANOS, this::handleTick);
   }
 
   void setReleasedEndSource(Supplier<Position> source) {

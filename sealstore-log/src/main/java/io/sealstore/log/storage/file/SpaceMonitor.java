@@ -5,6 +5,7 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.protocol.log.DiskSpace;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -121,7 +122,8 @@ final class SpaceMonitor {
           Runnable onNextResult = measurement.isConfirmed() ? () -> {} : onFirstResult;
           context
               .environment()
-              .schedule(Timing.HEARTBEAT_INTERVAL_NANOS, () -> pollRepeatedly(onNextResult));
+              .schedule(
+                  DetectionTiming.HEARTBEAT_INTERVAL_NANOS, () -> pollRepeatedly(onNextResult));
         });
   }
 

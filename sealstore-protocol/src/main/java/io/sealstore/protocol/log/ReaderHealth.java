@@ -1,0 +1,37 @@
+package io.sealstore.protocol.log;
+
+import io.sealstore.protocol.BucketRange;
+
+/**
+ * What a reader reports in a heartbeat.
+ *
+ * @param appliedOffset the last applied offset
+ * @param logTimeMillis the log time at that offset
+ * @param checkpointBytes the expected size of its shard's next checkpoint
+ * @param isReaderServing whether it answers reads
+ * @param isMemoryFull whether its records exceed its memory limit
+ * @param hasIncompleteRestore whether the restore of a backup has begun and not finished
+ * @param readerBuckets the buckets that it holds
+ */
+public record ReaderHealth(
+    long appliedOffset,
+    long logTimeMillis,
+    long checkpointBytes,
+    boolean isReaderServing,
+    boolean isMemoryFull,
+    boolean hasIncompleteRestore,
+    BucketRange readerBuckets) {
+  static final ReaderHealth UNKNOWN =
+      new ReaderHealth(0, 0, 0, false, false, false, BucketRange.NONE);
+
+  ReaderHealth withServing(boolean isNowServing) {
+    return new ReaderHealth(
+        appliedOffset,
+        logTimeMillis,
+        checkpointBytes,
+        isNowServing,
+        isMemoryFull,
+        hasIncompleteRestore,
+        readerBuckets);
+  }
+}

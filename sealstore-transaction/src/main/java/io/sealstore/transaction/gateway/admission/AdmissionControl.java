@@ -1,0 +1,381 @@
+package io.sealstore.transaction.gateway.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.Key;
+import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Overload;
+import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.LoadTiming;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the requests in flight: their bytes always, and their count under overload. A request
+ * stays in flight until the slowest node that it needs has answered, so the bounds extend to the
+ * log and the readers. Low priorities and new transactions are refused first, and under pressure
+ * each connection gets an equal share.
+ */
+public final class AdmissionControl {
+  /** The heap that a decoded key takes beyond its bytes. */
+  public static final int KEY_OVERHEAD_BYTES = 96;
+
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  /** A client whose queue has ended in timeouts sends no further report. */
+  private static final int BACKLOG_VALIDITY_SAMPLES = 8;
+
+  /** The requests in flight. */
+  static final class Load {
+    long sizeBytes;
+    int requestCount;
+
+    void addCall(ClientCall call, int sign) {
+      sizeBytes += sign * call.sizeBytes();
+      requestCount += call.kind() == ClientCall.Kind.LONG_POLL ? 0 : sign;
+    }
+  }
+
+  public final CompletionTracker requests = new CompletionTracker();
+
+  private final Environment environment;
+  private final long maxInFlightBytes;
+  private final LongSupplier stallNanos;
+  private final DiskPressureTracker diskPressure;
+  private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
+  private final Map<Peer, ClientSession> sessions = new LinkedHashMap<>();
+  private final Counter refusalCount;
+  private final Counter shedCount;
+  private final Counter clientRefusalCount;
+  private final Set<ClientSession> backloggedSessions = new LinkedHashSet<>();
+  private final LatencySampler readLatency;
+  private final LatencySampler commitLatency;
+  private final Load load = new Load();
+  private final Load readLoad = new Load();
+  private long lastSessionId;
+  private int activeSessionCount;
+  private @Nullable String unavailableDetail;
+  private long lastSampleNanos;
+  private long sampleIndex;
+  private long waitingCount;
+  private List<GatewayWeight> weights = List.of();
+
+  /** {@code stallNanos} returns how long the log has left requests without any answer. */
+  public AdmissionControl(
+      Environment environment,
+      long maxInFlightBytes,
+      LongSupplier stallNanos,
+      DiskPressureTracker diskPressure) {
+    this.environment = environment;
+    this.maxInFlightBytes = maxInFlightBytes;
+    this.stallNanos = stallNanos;
+    this.diskPressure = diskPressure;
+    this.lastSampleNanos = environment.getNanoTime();
+    Metrics metrics = environment.getMetrics();
+    this.refusalCount =
+        metrics.getCounter("gateway_refusals", "Requests refused for overload, here or in clients");
+    this.clientRefusalCount =
+        metrics.getCounter("gateway_client_refusals", "Refusals that clients made unsent");
+    this.shedCount = metrics.getCounter("gateway_delay_refusals", "Refusals for queueing delay");
+    this.readLatency =
+        new LatencySampler(
+            environment,
+            "gateway_read_latency",
+            "From the admission of a read, scan or validation to its reply");
+    this.commitLatency =
+        new LatencySampler(
+            environment,
+            "gateway_commit_latency",
+            "From the admission of a commit attempt to its reply");
+    metrics.setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> load.sizeBytes);
+    metrics.setGauge("gateway_in_flight_requests", "Admitted requests", () -> load.requestCount);
+    metrics.setGauge("gateway_connections", "Client connections", sessions::size);
+    metrics.setGauge(
+        "gateway_client_waiting_requests", "Transactions that wait in clients", () -> waitingCount);
+    environment.addMessageHandler(Backlog.class, this::handleBacklog);
+    environment.addDisconnectHandler(this::handleDisconnect);
+    environment.scheduleRepeatedly(LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS, this::sampleLoad);
+  }
+
+  public static long getKeyBytes(Key key) {
+    return (long) KEY_OVERHEAD_BYTES + key.getEncoded().length;
+  }
+
+  /** Deletes end a lack of space, so the record of their idempotency key does not count. */
+  public static boolean hasOnlyDeletes(TransactionRecord record) {
+    List<Mutation> mutations = record.mutations();
+    List<Mutation> puts =
+        mutations.stream().filter(mutation -> !mutation.isDelete()).limit(2).toList();
+    boolean isKeyedDelete =
+        puts.size() == 1
+            && mutations.size() > 1
+            && Key.isInSystemTable(puts.getFirst().key().getEncoded(), 0);
+    return record.counterUpdates().isEmpty() && (puts.isEmpty() || isKeyedDelete);
+  }
+
+  static Refusal createRefusal(long requestId) {
+    return new Refusal(requestId, Refusal.Reason.OVERLOADED, "the gateway is overloaded");
+  }
+
+  /**
+   * Returns null if {@code request} has time to wait for {@code queueNanos}. Once admitted, a
+   * commit that reaches its deadline has an unknown outcome.
+   */
+  public @Nullable Refusal checkQueueDelay(CommitRequest request, long queueNanos) {
+    if (queueNanos == 0
+        || queueNanos
+            <= MILLISECONDS.toNanos(request.remainingMillis())
+                / 8
+                * getShareEighths(request.priority())) {
+      return null;
+    }
+    refusalCount.increment();
+    shedCount.increment();
+    return new Refusal(
+        request.requestId(),
+        Refusal.Reason.OVERLOADED,
+        "the log's disks or links are saturated, and the gateway's queue is too long for the timeout");
+  }
+
+  public Refusal createDiskFullRefusal(long requestId) {
+    String detail =
+        "the disks of storage nodes="
+            + diskPressure.getFullNodeIds()
+            + " are full; deletes are "
+            + (diskPressure.acceptsDeletes() ? "accepted" : "accepted after the checkpoint");
+    return new Refusal(requestId, Refusal.Reason.DISK_FULL, detail);
+  }
+
+  /**
+   * Unless {@code detail} is null, refuses all requests, so that clients turn to another gateway.
+   */
+  public void setUnavailableDetail(@Nullable String detail) {
+    unavailableDetail = detail;
+  }
+
+  public boolean hasRequestsInFlight() {
+    return load.requestCount > 0;
+  }
+
+  /** Returns whether requests have recently been refused for their queueing delay. */
+  boolean isOverloaded() {
+    return concurrency.getLimit() != ConcurrencyLimit.UNLIMITED;
+  }
+
+  /** Each client gets new weights in the packet of its next reply, or now if {@code isUrgent}. */
+  public void setWeights(List<GatewayWeight> newWeights, boolean isUrgent) {
+    if (!newWeights.equals(weights)) {
+      weights = newWeights;
+      if (isUrgent) {
+        sessions.values().forEach(this::sendChangedWeights);
+      }
+    }
+  }
+
+  public void sendWeights(ClientSession session, long requestId) {
+    session.weights = weights;
+    session.client.send(new Pong(requestId, weights));
+  }
+
+  public ClientSession getSession(Peer client) {
+    ClientSession session = sessions.get(client);
+    if (session == null) {
+      session = new ClientSession(++lastSessionId, client, environment);
+      sessions.put(client, session);
+    }
+    return session;
+  }
+
+  /**
+   * Admits a request, or sends its refusal and returns null.
+   *
+   * @param isContinuation whether earlier requests of the transaction would be wasted by a refusal
+   */
+  public @Nullable ClientCall admitRequest(
+      ClientSession session,
+      ClientCall.Kind kind,
+      long requestId,
+      Priority priority,
+      boolean isContinuation,
+      long requestBytes) {
+    if (unavailableDetail != null) {
+      sendChangedWeights(session);
+      session.client.send(new Refusal(requestId, Refusal.Reason.UNAVAILABLE, unavailableDetail));
+      return null;
+    }
+    // Commits that wait for disk space must not exclude reads, which need none.
+    boolean countsOnlyReads = kind != ClientCall.Kind.COMMIT && diskPressure.isFull();
+    Load total = countsOnlyReads ? readLoad : load;
+    Load own = countsOnlyReads ? session.readLoad : session.load;
+    if (exceedsCountLimit(total, own, priority, isContinuation)) {
+      concurrency.recordRefusals(1);
+      shedCount.increment();
+    } else if (!exceedsByteLimit(total, own, priority, isContinuation)
+        && session.acceptsReplies()) {
+      var call =
+          new ClientCall(
+              this,
+              session,
+              kind,
+              requestId,
+              REQUEST_OVERHEAD_BYTES + requestBytes,
+              kind == ClientCall.Kind.LONG_POLL ? null : requests.startRequest(),
+              startMeasurement(kind),
+              /* commitId= */ null,
+              /* deadlineNanos= */ Long.MAX_VALUE,
+              /* replyHandler= */ null);
+      addLoad(call, 1);
+      if (!isContinuation) {
+        concurrency.recordNewTransaction(/* isAdmitted= */ true);
+      }
+      return call;
+    }
+    refusalCount.increment();
+    if (!isContinuation) {
+      concurrency.recordNewTransaction(/* isAdmitted= */ false);
+    }
+    sendOverloadNotice(session);
+    sendChangedWeights(session);
+    session.client.send(createRefusal(requestId));
+    return null;
+  }
+
+  void finishCall(ClientCall call) {
+    addLoad(call, -1);
+    sendChangedWeights(call.session());
+    if (call.kind() != ClientCall.Kind.LONG_POLL) {
+      concurrency.recordCompletion();
+    }
+  }
+
+  /** {@code sizeBytes} is negative for a commit that another limit takes over. */
+  public void addBytes(ClientSession session, long sizeBytes) {
+    session.load.sizeBytes += sizeBytes;
+    load.sizeBytes += sizeBytes;
+  }
+
+  private void handleBacklog(Peer client, Backlog backlog) {
+    ClientSession session = getSession(client);
+    session.waitingCount = backlog.waitingCount();
+    session.reportAgeSamples = 0;
+    if (backlog.waitingCount() > 0) {
+      backloggedSessions.add(session);
+    }
+    refusalCount.add(backlog.refusalCount());
+    clientRefusalCount.add(backlog.refusalCount());
+    if (isOverloaded()) {
+      concurrency.recordRefusals(backlog.refusalCount());
+      if (backlog.wasWindowFull()) {
+        sendOverloadNotice(session);
+      }
+    }
+  }
+
+  /** A connection that is neither refused nor at its window gets none, so it is never throttled. */
+  private void sendOverloadNotice(ClientSession session) {
+    int sendPercent = concurrency.getSendPercent();
+    if (session.noticeSample != sampleIndex && (isOverloaded() || sendPercent < 100)) {
+      session.noticeSample = sampleIndex;
+      session.client.send(new Overload(0, sendPercent));
+    }
+  }
+
+  private void sendChangedWeights(ClientSession session) {
+    if (!session.weights.equals(weights)) {
+      sendWeights(session, 0);
+    }
+    session.weights = weights; // The next comparison is then one of references.
+  }
+
+  private LatencySampler.@Nullable Measurement startMeasurement(ClientCall.Kind kind) {
+    return switch (kind) {
+      case READ, VALIDATION -> readLatency.startCall();
+      case COMMIT -> commitLatency.startCall();
+      case LONG_POLL -> null;
+    };
+  }
+
+  private void addLoad(ClientCall call, int sign) {
+    ClientSession session = call.session();
+    activeSessionCount -= session.load.requestCount > 0 ? 1 : 0;
+    session.load.addCall(call, sign);
+    load.addCall(call, sign);
+    activeSessionCount += session.load.requestCount > 0 ? 1 : 0;
+    if (call.kind() != ClientCall.Kind.COMMIT) {
+      session.readLoad.addCall(call, sign);
+      readLoad.addCall(call, sign);
+    }
+  }
+
+  /** A connection below its share is admitted even if others have exceeded the limit. */
+  private boolean exceedsCountLimit(
+      Load total, Load own, Priority priority, boolean isContinuation) {
+    if (!isOverloaded()) {
+      return false;
+    }
+    long halves =
+        switch (priority) {
+          case LOW -> 1;
+          case NORMAL -> 2;
+          case HIGH -> 8;
+        };
+    long limit = concurrency.getLimit() * halves * (isContinuation ? 3 : 1) / 2;
+    return total.requestCount >= limit && own.requestCount >= limit / (activeSessionCount + 1);
+  }
+
+  /** The request's own size is left out, so that a large one is not starved by small ones. */
+  private boolean exceedsByteLimit(
+      Load total, Load own, Priority priority, boolean isContinuation) {
+    long limitBytes = maxInFlightBytes / 8 * (getShareEighths(priority) + (isContinuation ? 2 : 0));
+    // At no priority can one connection fill the part for new transactions of normal priority.
+    long shareBytes = Math.min(limitBytes / (activeSessionCount + 1), maxInFlightBytes / 4);
+    return total.sizeBytes >= limitBytes
+        || (total.sizeBytes >= maxInFlightBytes / 4 && own.sizeBytes >= shareBytes);
+  }
+
+  private static int getShareEighths(Priority priority) {
+    return switch (priority) {
+      case LOW -> 2;
+      case NORMAL -> 4;
+      case HIGH -> 6;
+    };
+  }
+
+  private void sampleLoad() {
+    long nowNanos = environment.getNanoTime();
+    long elapsedNanos = nowNanos - lastSampleNanos;
+    lastSampleNanos = nowNanos;
+    sampleIndex++;
+    long logStallNanos = stallNanos.getAsLong();
+    // In a stall, a client that waits for its replies has no occasion to report.
+    int ageIncrement = logStallNanos < elapsedNanos ? 1 : 0;
+    backloggedSessions.forEach(session -> session.reportAgeSamples += ageIncrement);
+    backloggedSessions.removeIf(session -> session.reportAgeSamples > BACKLOG_VALIDITY_SAMPLES);
+    waitingCount = backloggedSessions.stream().mapToLong(session -> session.waitingCount).sum();
+    concurrency.updateLimit(elapsedNanos, load.requestCount, waitingCount, logStallNanos);
+  }
+
+  private void handleDisconnect(Peer peer) {
+    ClientSession session = sessions.remove(peer);
+    if (session != null) {
+      backloggedSessions.remove(session);
+      session.close();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Admits or refuses the calls of clients, and tracks each until its reply. */
+@NullMarked
+package io.sealstore.transaction.gateway.admission;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,130 @@
+package io.sealstore.transaction.gateway.read;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.log.client.BarrierTime;
+import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.runtime.DetectionTiming;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.format.BatchStamp;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps the time of the {@link ReadBarrier} recent, and stamps batches with it (rule 13). The local
+ * clocks never advance log time.
+ */
+public final class BarrierClock {
+  private static final long MAX_LAG_MILLIS = NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+
+  private final Environment environment;
+  private final ReadBarrier barrier;
+  private final ReaderPool readers;
+  private LongConsumer roundListener = _ -> {};
+
+  // The last periodic round.
+  private BarrierTime roundTime = BarrierTime.NONE;
+  private long roundStartNanos;
+  private long roundEndNanos;
+  private long roundEndWallClockMillis;
+
+  // The local clocks at the last periodic check.
+  private long checkNanos;
+  private long checkWallClockMillis;
+  private long pauseEndNanos = Long.MIN_VALUE;
+
+  public BarrierClock(Environment environment, ReadBarrier barrier, ReaderPool readers) {
+    this.environment = environment;
+    this.barrier = barrier;
+    this.readers = readers;
+    this.checkNanos = environment.getNanoTime();
+    this.checkWallClockMillis = environment.getWallClockMillis();
+    this.roundStartNanos = checkNanos - Timing.SETTLING_TIME_NANOS;
+    this.roundEndNanos = roundStartNanos;
+    environment.schedule(0, this::startRound);
+    environment.scheduleRepeatedly(DetectionTiming.HEARTBEAT_INTERVAL_NANOS, this::startRound);
+  }
+
+  /** After each periodic round, {@code listener} gets the local time of its request. */
+  void setRoundListener(LongConsumer listener) {
+    roundListener = listener;
+  }
+
+  /** Returns a time that has passed, or 0 before the first round. */
+  public long getPassedMillis() {
+    return barrier.getTime().passedMillis();
+  }
+
+  /** Returns true after a long pause of this process, until a later round has finished. */
+  public boolean hasPaused() {
+    return roundStartNanos < pauseEndNanos || isCheckLate();
+  }
+
+  /** Returns whether {@link #getPassedMillis} is recent. */
+  public boolean isCurrent() {
+    return hasRoundWithin(Timing.MAX_LAG_NANOS);
+  }
+
+  /** On a saturated link, rounds take seconds, and the local clocks bridge them. */
+  public boolean hasCommitTime() {
+    return hasRoundWithin(Timing.SETTLING_TIME_NANOS);
+  }
+
+  private boolean hasRoundWithin(long ageNanos) {
+    return environment.getNanoTime() - roundEndNanos < ageNanos && !hasPaused();
+  }
+
+  /** Returns whether the replicas' clocks differ by too much for a commit time. */
+  private boolean hasDisagreement() {
+    long roundMillis = NANOSECONDS.toMillis(roundEndNanos - roundStartNanos);
+    return roundTime.upperMillis() - roundTime.passedMillis() > roundMillis + MAX_LAG_MILLIS;
+  }
+
+  public BatchStamp createStamp() {
+    BarrierTime time = barrier.getTime();
+    long commitMillis =
+        Math.max(time.passedMillis(), roundTime.passedMillis() + getConfirmedAgeMillis());
+    long upperMillis =
+        Math.max(time.upperMillis(), roundTime.upperMillis() + getAgeMillis(roundStartNanos));
+    return new BatchStamp(
+        hasDisagreement() ? 0 : commitMillis,
+        Math.max(upperMillis, readers.getLogTimeMillis()),
+        readers.hasFullReader(),
+        time);
+  }
+
+  /** A commit time must not be in the future, so both local clocks must show the round's age. */
+  private long getConfirmedAgeMillis() {
+    long wallClockAgeMillis = environment.getWallClockMillis() - roundEndWallClockMillis;
+    return hasPaused() ? 0 : Math.min(getAgeMillis(roundEndNanos), wallClockAgeMillis);
+  }
+
+  /** The limit bounds the effect of a jump of the monotonic clock. */
+  private long getAgeMillis(long sinceNanos) {
+    return NANOSECONDS.toMillis(
+        Math.min(environment.getNanoTime() - sinceNanos, Timing.SETTLING_TIME_NANOS));
+  }
+
+  /** A suspension of the host can stop the monotonic clock. */
+  private boolean isCheckLate() {
+    return environment.getNanoTime() - checkNanos > Timing.MAX_LAG_NANOS
+        || environment.getWallClockMillis() - checkWallClockMillis > MAX_LAG_MILLIS;
+  }
+
+  private void startRound() {
+    long startNanos = environment.getNanoTime();
+    pauseEndNanos = isCheckLate() ? startNanos : pauseEndNanos;
+    checkNanos = startNanos;
+    checkWallClockMillis = environment.getWallClockMillis();
+    barrier.requestBarrier(_ -> finishRound(startNanos), /* onTimeout= */ () -> {});
+  }
+
+  private void finishRound(long startNanos) {
+
+    roundTime = barrier.getTime();
+    roundStartNanos = startNanos;
+    roundEndNanos = environment.getNanoTime();
+    roundEndWallClockMillis = environment.getWallClockMillis();
+    roundListener.accept(startNanos);
+  }
+}

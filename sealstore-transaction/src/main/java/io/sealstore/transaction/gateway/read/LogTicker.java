@@ -1,0 +1,190 @@
+package io.sealstore.transaction.gateway.read;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.Position;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.Append;
+import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.log.client.LogAppender;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.runtime.DetectionTiming;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.FilterFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances log time by ticks, which are batches without records (rule 13). It appends at most one
+ * for each periodic round of its clock, and only if a record is due or a request waits.
+ */
+public final class LogTicker {
+  private static final int TICK_BYTES = 64;
+  private static final long INTERVAL_MILLIS =
+      NANOSECONDS.toMillis(DetectionTiming.HEARTBEAT_INTERVAL_NANOS);
+  private static final Refusal DISK_FULL =
+      new Refusal(0, Refusal.Reason.DISK_FULL, "log time cannot advance while the disks are full");
+  private static final Refusal TIMEOUT =
+      new Refusal(
+          0,
+          Refusal.Reason.UNAVAILABLE,
+          "a record is overdue, and the gateway cannot append to the log to expire it");
+
+  private record Waiter(
+      long timeMillis, long arrivalNanos, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {}
+
+  private final Environment environment;
+  private final BarrierClock clock;
+  private final ReaderPool readers;
+  private final DiskPressureTracker diskPressure;
+
+  /** Has its own window, so that a tick does not queue behind commits. */
+  private final LogAppender appender;
+
+  private final Counter tickCount;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private @Nullable Tick runningTick;
+
+  public LogTicker(
+      NodeContext context,
+      BarrierClock clock,
+      ReaderPool readers,
+      DiskPressureTracker diskPressure) {
+    this.environment = context.environment();
+    this.clock = clock;
+    this.readers = readers;
+    this.diskPressure = diskPressure;
+    this.appender = new LogAppender(context);
+    this.tickCount =
+        environment
+            .getMetrics()
+            .getCounter("gateway_ticks", "Empty batches that advanced log time");
+    clock.setRoundListener(this::startTickIfDue);
+    environment.addMessageHandler(Verdicts.class, (_, verdicts) -> handleVerdicts(verdicts));
+    environment.scheduleRepeatedly(Timing.TICK_NANOS, this::checkProgress);
+  }
+
+  /**
+   * Passes {@code onAdvance} a released snapshot whose log time has reached {@code timeMillis}, or
+   * else the time of a round that begins after this call.
+   */
+  void advanceLogTime(long timeMillis, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {
+    var waiter = new Waiter(timeMillis, environment.getNanoTime(), onAdvance, onRefusal);
+    if (isWaitOver(waiter)) {
+      finishWait(waiter);
+    } else {
+      waiters.add(waiter);
+    }
+  }
+
+  private void checkProgress() {
+    appender.recordAppliedOffset(Position.getOffset(readers.getVerdictSnapshot()));
+    removeWaiters(this::isWaitOver).forEach(this::finishWait);
+  }
+
+  private boolean isWaitOver(Waiter waiter) {
+    return readers.getLogTimeMillis() >= waiter.timeMillis()
+        || !diskPressure.acceptsDeletes()
+        || hasTimedOut(waiter);
+  }
+
+  private boolean hasTimedOut(Waiter waiter) {
+    return environment.getNanoTime() - waiter.arrivalNanos() >= Timing.READ_TIMEOUT_NANOS;
+  }
+
+  private void finishWait(Waiter waiter) {
+    if (readers.getLogTimeMillis() >= waiter.timeMillis()) {
+      waiter.onAdvance().accept(readers.getNewestSnapshot());
+    } else {
+      waiter.onRefusal().accept(hasTimedOut(waiter) ? TIMEOUT : DISK_FULL);
+    }
+  }
+
+  private List<Waiter> removeWaiters(Predicate<Waiter> isSelected) {
+    List<Waiter> removed = new ArrayList<>();
+    waiters.removeIf(waiter -> isSelected.test(waiter) && removed.add(waiter));
+    return removed;
+  }
+
+  private void startTickIfDue(long roundStartNanos) {
+    if (runningTick == null
+        && diskPressure.acceptsDeletes()
+        && (!waiters.isEmpty() || isRecordDue())) {
+      tickCount.increment();
+      runningTick = new Tick(roundStartNanos);
+      appender.startAppend(runningTick);
+    }
+  }
+
+  /** A record that awaits its purge hides the expiry times of the others in a reader's report. */
+  private boolean isRecordDue() {
+    long dueMillis = readers.getDueMillis();
+    long passedMillis = clock.getPassedMillis();
+    return dueMillis <= passedMillis
+        && readers.getLogTimeMillis() < Math.max(dueMillis, passedMillis - INTERVAL_MILLIS / 2);
+  }
+
+  private void handleVerdicts(Verdicts verdicts) {
+    Tick tick = runningTick;
+    if (tick != null && tick.batchId == verdicts.batchId()) {
+      runningTick = null;
+      appender.completeAppend(tick);
+      removeWaiters(waiter ->
+              waiter.timeMillis() <= tick.passedMillis
+                  || waiter.arrivalNanos() < tick.roundStartNanos)
+          .forEach(waiter -> waiter.onAdvance().accept(Position.getSnapshotAt(verdicts.offset())));
+    }
+  }
+
+  private final class Tick implements Append {
+    private final long batchId = environment.createRequestId();
+    private final long passedMillis = clock.getPassedMillis();
+    private final long roundStartNanos;
+
+    Tick(long roundStartNanos) {
+      this.roundStartNanos = roundStartNanos;
+    }
+
+    @Override
+    public byte[] getFilterInput() {
+      return FilterFormat.encodeInput(List.of());
+    }
+
+    @Override
+    public int getEntryBytes() {
+      return TICK_BYTES;
+    }
+
+    @Override
+    public int getRecordCount() {
+      return 0;
+    }
+
+    @Override
+    public byte[] createEntry() {
+      return BatchEntry.encodeEntry(
+          environment.getSelf().incarnation(), batchId, clock.createStamp(), List.of());
+    }
+
+    @Override
+    public void handlePosition(long epoch, long offset, byte[] filterOutput) {}
+
+    @Override
+    public void handleLoss() {
+      runningTick = null;
+    }
+
+    @Override
+    public boolean mayUseReserve() {
+      return diskPressure.isFull();
+    }
+  }
+}

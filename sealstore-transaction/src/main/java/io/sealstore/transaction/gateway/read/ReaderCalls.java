@@ -1,0 +1,205 @@
+package io.sealstore.transaction.gateway.read;
+
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.VerdictReply;
+import io.sealstore.protocol.message.ReaderMessage;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.PauseAwareClock;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The requests in flight to readers. A request moves to another replica if its reader fails, stays
+ * clearly behind that replica, or refuses it for a reason that need not apply there.
+ */
+public final class ReaderCalls {
+  /**
+   * A reader that answers polls has 40 to 60 ms for a request. It still executes a request that has
+   * moved, so moving one that it is about to answer only adds load.
+   */
+  private static final long MIN_WAIT_NANOS = 3 * Timing.TICK_NANOS;
+
+  private final class Call {
+    final long requestId;
+    final ReaderMessage message;
+    final BucketRange buckets;
+    final Consumer<ClientMessage> onReply;
+    RemoteReader reader;
+    List<RemoteReader> refusingReaders = List.of();
+    final long startNanos = clock.getTickNanos();
+    long sendNanos = startNanos;
+
+    Call(
+        long requestId,
+        ReaderMessage message,
+        BucketRange buckets,
+        Consumer<ClientMessage> onReply,
+        RemoteReader reader) {
+      this.requestId = requestId;
+      this.message = message;
+      this.buckets = buckets;
+      this.onReply = onReply;
+      this.reader = reader;
+    }
+  }
+
+  private final Tracer tracer;
+  private final PauseAwareClock clock;
+  private final ReaderPool readers;
+  private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
+  private final Counter moveCount;
+
+  public ReaderCalls(Environment environment, ReaderPool readers) {
+    this.tracer = environment.getTracer();
+    this.clock = new PauseAwareClock(environment, Timing.TICK_NANOS);
+    this.readers = readers;
+    this.moveCount =
+        environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
+    environment.addMessageHandler(
+        ReadReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(CompareReply.class, this::handleComparison);
+    environment.addMessageHandler(
+        ScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    var renewer = new SnapshotRenewer(environment, readers);
+    environment.addMessageHandler(
+        TableScanReply.class,
+        (sender, reply) -> {
+          renewer.renewSnapshot(reply.snapshot());
+          handleReply(sender, reply, reply.snapshot());
+        });
+    environment.addMessageHandler(
+        ValidateReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(
+        VerdictReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(Refusal.class, this::handleRefusal);
+    environment.scheduleRepeatedly(Timing.TICK_NANOS, this::checkCalls);
+  }
+
+  /** Sends {@code message} to a reader of {@code shard}, and calls {@code onReply} exactly once. */
+  public void startCall(
+      int shard, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
+    RemoteReader reader = readers.findReader(shard);
+    if (reader == null) {
+      onReply.accept(createUnavailableRefusal(readers.getBuckets(shard)));
+    } else {
+      sendCall(new Call(requestId, message, readers.getBuckets(shard), onReply, reader));
+    }
+  }
+
+  /** Starts at {@code reader}, and moves like any call to another replica of its shard. */
+  public void startCall(
+      RemoteReader reader, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
+    sendCall(new Call(requestId, message, reader.buckets, onReply, reader));
+  }
+
+  private void sendCall(Call call) {
+    tracer.startStage(TraceStage.READ_CALL, call.requestId);
+    calls.put(call.requestId, call);
+    call.reader.callCount++;
+    call.reader.peer.send(call.message);
+  }
+
+  private void handleReply(Peer sender, ClientMessage reply, long snapshot) {
+    readers.recordProgress(sender, snapshot);
+    finishCall(reply.requestId(), reply);
+  }
+
+  /** A replica that has restarted lacks history that another one may have. */
+  private void handleComparison(Peer sender, CompareReply reply) {
+    Call call = calls.get(reply.requestId());
+    if (call != null
+        && reply.mismatches().stream().anyMatch(mismatch -> mismatch.record().isOmitted())
+        && (!call.reader.peer.equals(sender)
+            || tryOtherReplica(call, /* isUnavailable= */ false))) {
+      return;
+    }
+    handleReply(sender, reply, reply.snapshot());
+  }
+
+  private void handleRefusal(Peer sender, Refusal refusal) {
+    Call call = calls.get(refusal.requestId());
+    if (call == null || !call.reader.peer.equals(sender)) {
+      return;
+    }
+    // The reader may have stopped serving since its last report.
+    boolean isUnavailable = refusal.reason() == Refusal.Reason.UNAVAILABLE;
+    call.reader.needsPoll |= isUnavailable;
+    boolean isOfThisReplica = isUnavailable || refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD;
+    if (!isOfThisReplica || !tryOtherReplica(call, isUnavailable)) {
+      finishCall(call.requestId, refusal);
+    }
+  }
+
+  /** Excludes the call's reader, and returns whether the call has moved to another one. */
+  private boolean tryOtherReplica(Call call, boolean isUnavailable) {
+    call.refusingReaders = new ArrayList<>(call.refusingReaders);
+    call.refusingReaders.add(call.reader);
+    RemoteReader other = readers.findReader(call.buckets, call.refusingReaders);
+    if (other == null || (isUnavailable && !other.isResponsive())) {
+      return false;
+    }
+    moveCall(call, other);
+    return true;
+  }
+
+  private void moveCall(Call call, RemoteReader reader) {
+    moveCount.increment();
+    call.reader.callCount--;
+    call.reader = reader;
+    call.sendNanos = clock.getTickNanos();
+    sendCall(call);
+  }
+
+  private void finishCall(long requestId, ClientMessage reply) {
+    Call call = calls.remove(requestId);
+    if (call != null) {
+      tracer.finishStage(TraceStage.READ_CALL, requestId);
+      call.reader.callCount--;
+      call.onReply.accept(reply);
+    }
+  }
+
+  private void checkCalls() {
+    clock.advanceTime();
+    if (calls.isEmpty()) {
+      return;
+    }
+    for (Call call : List.copyOf(calls.values())) {
+      RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
+      if (best == null || clock.getTickNanos() - call.startNanos > Timing.READ_TIMEOUT_NANOS) {
+        finishCall(call.requestId, createUnavailableRefusal(call.buckets));
+      } else if (isMoveUseful(call, best)) {
+        moveCall(call, best);
+      }
+    }
+  }
+
+  private boolean isMoveUseful(Call call, RemoteReader best) {
+    if (!call.reader.buckets.contains(call.buckets)) {
+      return true;
+    }
+    return best.isHealthierThan(call.reader)
+        && (!call.reader.isResponsive()
+            || (clock.getTickNanos() - call.sendNanos >= MIN_WAIT_NANOS
+                && best.isClearlyAheadOf(call.reader)));
+  }
+
+  private static Refusal createUnavailableRefusal(BucketRange buckets) {
+    return new Refusal(
+        0, Refusal.Reason.UNAVAILABLE, "no reader of buckets=" + buckets + " is serving");
+  }
+}
