@@ -8,11 +8,13 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.BarrierTime;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Pin;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Validity;
@@ -25,6 +27,7 @@ import io.sealstore.transaction.format.RecordView;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +40,8 @@ public final class ExpiryOracle {
   private final TimeModel time;
   private final LoggedWrites writes;
   private final Map<TransactionId, Long> sendTimes = new HashMap<>();
+
+  private final Set<Long> clientIdsWithInventedReads = new HashSet<>();
 
   /** An idempotency record of version 1 has no expiry time, and is present until its purge. */
   private final Map<Key, Long> legacyExpiryTimes = new HashMap<>();
@@ -62,6 +67,14 @@ public final class ExpiryOracle {
   /** Returns the expiry time that the commit at {@code position} gave {@code key}, or 0. */
   public long getExpiryMillis(long position, Key key) {
     return writes.getExpiryMillis(position, key);
+  }
+
+  /**
+   * Declares that {@code clientId} sends read sets for reads that it never made. Such a client has
+   * no true {@code validUntil}, so only its conditions and the times that it claims are checked.
+   */
+  public void declareInventedReads(long clientId) {
+    clientIdsWithInventedReads.add(clientId);
   }
 
   void observeTransaction(TransactionId id) {
@@ -141,8 +154,10 @@ public final class ExpiryOracle {
 
   private void checkReads(CommitRequest request, long pinId, long position, long sendMillis) {
     TransactionRecord sent = request.transaction();
+    ReadSet reads =
+        clientIdsWithInventedReads.contains(sent.id().clientId()) ? ReadSet.EMPTY : sent.reads();
     EXPIRY.check(
-        !model.isExpiredAfter(sent.reads(), sent.snapshot()),
+        !model.isExpiredAfter(reads, sent.snapshot()),
         "%s commits at position=%s although a record that it read has expired",
         request,
         new Position(position));
@@ -150,7 +165,7 @@ public final class ExpiryOracle {
       List<ExpiringRecord> overdueReads =
           model
               .selectRecordsExpiringBy(sendMillis)
-              .filter(record -> isRead(request, record.key()))
+              .filter(record -> isRead(reads, request.conditions(), record.key()))
               .filter(record -> !time.isPinnedBy(pinId, record.key(), record.expiryMillis()))
               .toList();
       EXPIRY.check(
@@ -183,10 +198,9 @@ public final class ExpiryOracle {
     }
   }
 
-  private static boolean isRead(CommitRequest request, Key key) {
-    return StateModel.containsKey(request.transaction().reads(), key)
-        || request.conditions().stream()
-            .anyMatch(condition -> StateModel.containsKey(condition, key));
+  private static boolean isRead(ReadSet reads, List<Condition> conditions, Key key) {
+    return StateModel.containsKey(reads, key)
+        || conditions.stream().anyMatch(condition -> StateModel.containsKey(condition, key));
   }
 
   void applyMutation(Mutation mutation, long position) {

@@ -118,7 +118,9 @@ final class CheckpointContents {
             "clients.evictedPosition", records.translatePosition(evicted[CLIENT_TABLE]));
       }
       case 1 -> readRows(part);
-      default -> tableValues.put("counter", part.getLong());
+      case 2 -> tableValues.put("counter", part.getLong());
+      case 3, 4 -> {} // This model has neither log time nor pins.
+      default -> throw new IllegalArgumentException("unknown part type=" + part.get(0));
     }
   }
 

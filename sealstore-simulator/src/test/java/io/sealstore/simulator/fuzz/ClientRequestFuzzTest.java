@@ -168,7 +168,13 @@ class ClientRequestFuzzTest {
           .getOperator()
           .sendRequest(
               simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId(),
-              id -> unanswered.computeIfAbsent(id, _ -> mutateRequest(mutator, sample, id)));
+              id -> {
+                cluster
+                    .getVerdictOracle()
+                    .getExpiryOracle()
+                    .declareInventedReads(/* clientId= */ id);
+                return unanswered.computeIfAbsent(id, _ -> mutateRequest(mutator, sample, id));
+              });
       cluster.runFor(Duration.ofMillis(2));
     }
     return unanswered.values();
