@@ -2,7 +2,7 @@
 
 ## Problem
 
-In 0.3.0 a record [expired when a reader's delete of it committed](../expiry.md). Whatever delayed that delete kept a hold
+In 0.3.0 a record [expired when a reader's delete of it committed](expiry.md). Whatever delayed that delete kept a hold
 alive: a backlog, a reservation, a silent gateway, a full disk, a reader without a clock. Each case got its own rule that made
 reads wait, and each wait could starve. The readers needed their own clock rounds, a queue per group of tables, reservations
 for their deletes, and a list of withheld replies. Seven classes with 1,161 lines did that, and three wrong answers remained.

@@ -5,10 +5,10 @@
 Logs from before 0.3.0 have no id. Version 0.3.0 gave them all the id -1, and let each directory prove its origin to the running nodes. That protocol had 772 lines, two models and
 the least readable paragraph of the manual, and these issues stayed open:
 
-- Silence and absence looked alike. Admitting without an answer [let a former disk replace commits](../bug-former-disk-admitted-during-repair.md), and waiting for it
-  [blocked](../bug-upgrade-stale-layout-blocks-current-members.md) [upgrades](../bug-upgrade-unreadable-state-file.md).
-- With one id, [two upgraded logs](../bug-log-identity.md) accepted each other's disks and [backups](../bug-second-legacy-restore-joins-series.md). The guess from offsets
-  that should prevent the latter [refused a cluster's own backup](../bug-own-backup-refused-after-legacy-restore.md).
+- Silence and absence looked alike. Admitting without an answer [let a former disk replace commits](../bugs/identity/former-disk-admitted-during-repair.md), and waiting for it
+  [blocked](../bugs/identity/upgrade-stale-layout-blocks-current-members.md) [upgrades](../bugs/identity/upgrade-unreadable-state-file.md).
+- With one id, [two upgraded logs](../bugs/identity/log-identity.md) accepted each other's disks and [backups](../bugs/backup/second-legacy-restore-joins-series.md). The guess from offsets
+  that should prevent the latter [refused a cluster's own backup](../bugs/backup/own-backup-refused-after-legacy-restore.md).
 
 The step to 0.4.0 stops the cluster anyway. Stopped directories do not change, and an operator is present who knows which disks are lost.
 
@@ -28,13 +28,13 @@ cluster would need a second distribution of the file, and a former host returns 
 
 ## Details that were decided
 
-- **All entries are compared, not samples.** The old check compared 16 at a time, and had [a bug](../bug-former-disk-with-empty-tail-replaces-commits.md) for that reason. A report takes 8 bytes per entry, and
+- **All entries are compared, not samples.** The old check compared 16 at a time, and had [a bug](../bugs/identity/former-disk-with-empty-tail-replaces-commits.md) for that reason. A report takes 8 bytes per entry, and
   costs one read of the log. Samples of a small former log and a large current one need not overlap.
 - **Unproven directories are adopted, without their trim offset and layout.** Refusing them would refuse most spares (`rule15_spare_needs_proof`), and a replaced replica can have the only copies.
 - **The id -1 counts as none,** also in an `owner` file of 0.3.0. Such a cluster needs a new backup directory. Keeping -1 would have kept both backup issues.
 - **Adopted ids are negative.** `docs/formats.md` promises that old transaction ids resolve. They carry -1, so they are accepted by adopted logs, and by no log that was created later.
 - **A disk that has lost every copy of its id is refused,** where 0.3.0 compared its entries. That takes the loss of three files. The operator empties it, or adopts it in a stopped cluster.
-- **A new directory is marked as empty.** In [seed 10216](../bug-damaged-new-disk-blocks-bootstrap.md) the state was lost and a log file unreadable before the bootstrap, which is also what a former disk can look like.
+- **A new directory is marked as empty.** In [seed 10216](../bugs/identity/damaged-new-disk-blocks-bootstrap.md) the state was lost and a log file unreadable before the bootstrap, which is also what a former disk can look like.
   An `owner` file with the id 0 tells them apart. It has one copy, so that no stale mark can outlive the first id.
 
 ## Wrong guesses

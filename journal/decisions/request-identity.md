@@ -13,7 +13,7 @@ A late repeat and a new request are the same bytes. The client guessed from list
 
 | Option | Result |
 |---|---|
-| Track callers more exactly | Tried before and reverted: [cubic cost](../bug-overlapping-unknown-commits-cubic-cost.md) and [false duplicates](../bug-abandoned-call-false-duplicate.md). It cannot cover other processes. |
+| Track callers more exactly | Tried before and reverted: [cubic cost](../bugs/requests/overlapping-unknown-commits-cubic-cost.md) and [false duplicates](../bugs/requests/abandoned-call-false-duplicate.md). It cannot cover other processes. |
 | Keep keys forever | About 120 bytes each, so 1 TB a day at 100,000 per second. |
 | Commit again after the lifetime, and keep no client state | The least code, but a retry loop pays twice after a long partition. |
 | The request states its deadline, and replay enforces it | Chosen. No clock and no client memory matters for safety. |

@@ -4,7 +4,7 @@ Five bugs had one cause: two situations left the same state, and the code guesse
 
 ## A cluster before its restore
 
-A new cluster answered a repeated payment like any empty one, although the backup held its commit ([repeat-around-restore](../bug-repeat-around-restore.md)).
+A new cluster answered a repeated payment like any empty one, although the backup held its commit ([repeat-around-restore](../bugs/requests/repeat-around-restore.md)).
 Only the operator knows that a restore will follow, so `bootstrap --for-restore` says it.
 
 | Option | Result |
@@ -16,7 +16,7 @@ Only the operator knows that a restore will follow, so `bootstrap --for-restore`
 ## Reused positions
 
 Two restores of one backup into clusters whose clocks read the same time have equal inputs, so no rule makes the second start above the first.
-[The bug's entry](../bug-operator-restore-clock-reuses-positions.md) has the five other inputs and four rules that were tried. Each bootstrap draws a log id,
+[The bug's entry](../bugs/backup/operator-restore-clock-reuses-positions.md) has the five other inputs and four rules that were tried. Each bootstrap draws a log id,
 so a position that is stored with it is unambiguous. A client for one log id already refused reads of another log, and now refuses feeds and conditions too.
 The three expected failures of `StartOffsetsTest` demanded the impossible or one of the rejected rules. Tests of that refusal replace the first. The other two stay, because no argument shows that they cannot pass.
 
@@ -24,7 +24,7 @@ The three expected failures of `StartOffsetsTest` demanded the impossible or one
 
 The file `completed` marked finished generations, so its absence meant "interrupted", also for every backup that never had one, and a restore silently took
 the generation before. The file `unfinished` marks the other state, so a lost file now leads to a refusal. The price is that a generation which version 0.2.0
-left unfinished counts as damaged ([unlike one of 0.3.0](../bug-unfinished-generation-of-0.3.0.md)). A deletion renames the manifest to that marker, because retention must work on a full disk.
+left unfinished counts as damaged ([unlike one of 0.3.0](../bugs/backup/unfinished-generation-of-0.3.0.md)). A deletion renames the manifest to that marker, because retention must work on a full disk.
 
 ## A range that ends in a restore
 

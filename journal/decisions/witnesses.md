@@ -1,7 +1,7 @@
 # Witnesses of a joint rollback
 
 **Problem.** After more than F disks of a stripe were rolled back and every process had restarted, the cluster served without acknowledged
-commits, and sold their seats again. `RollbackScenarioTest` showed that as an expected failure ([joint-rollback](../bug-joint-rollback.md)).
+commits, and sold their seats again. `RollbackScenarioTest` showed that as an expected failure ([joint-rollback](../bugs/identity/joint-rollback.md)).
 
 **Why the cluster alone cannot know.** Take two executions. In one, all machines lose power at time T. In the other, the disks are copied at T,
 the cluster commits more, and then starts from the copies. Every disk and process is in the same state in both, and the first must serve. So only

@@ -7,7 +7,7 @@ import io.sealstore.protocol.Role;
 /**
  * Divides a gateway's time into slots, in each of which it sends the sequencer one packet. A slot
  * lasts as long as the sequencer takes to answer, so a queue at its machine lowers the packet rate,
- * and a fast network delays nothing. See journal/latency-budget.md.
+ * and a fast network delays nothing. See journal/measurements/latency-budget.md.
  */
 public final class BatchSlots {
 

@@ -9,7 +9,7 @@ import io.sealstore.protocol.log.GatewayWeight;
  * the logarithms of their ratios (CUSUM), so noise cancels out and a large ratio acts sooner than a
  * small one. Near saturation the latency falls steeply with the load, so the weight moves one step
  * at a time and is then measured anew. A node that is slow even without load has a fault instead,
- * and gets its whole weight back when that ends. See journal/slow-machines.md.
+ * and gets its whole weight back when that ends. See journal/decisions/slow-machines.md.
  */
 public final class LatencyWeight {
   /** Added to both latencies, because a smaller difference is of no consequence. */

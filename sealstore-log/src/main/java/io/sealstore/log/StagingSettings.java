@@ -13,7 +13,7 @@ public record StagingSettings(boolean isEnabled, int transferBytes, long interva
   /**
    * Staging saves a hop and most packets, and a paused gateway leaves no hole. It is off only on a
    * single host, where hops cost little and every replica would merge on the same CPUs. Turn it on
-   * there if gateways are paused or starved separately. See journal/append-path.md.
+   * there if gateways are paused or starved separately. See journal/decisions/append-path.md.
    */
   public static final StagingSettings OFF = new StagingSettings(false, 1 << 20, 0);
 

@@ -234,7 +234,10 @@ public final class NodeServer {
     }
   }
 
-  /** These roles saturate one thread, and gain from a spare CPU. See journal/gateway-cost.md. */
+  /**
+   * These roles saturate one thread, and gain from a spare CPU. See
+   * journal/measurements/gateway-cost.md.
+   */
   public static boolean usesIoThread(ClusterConfig cluster, NodeConfig node) {
     return (node.roles().contains(Role.READER) || node.roles().contains(Role.SEQUENCER))
         && !cluster.usesOneHost()

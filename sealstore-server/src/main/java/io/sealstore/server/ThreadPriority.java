@@ -13,7 +13,7 @@ import java.nio.file.Path;
 /**
  * Lets the machine's network stack preempt a busy event loop. Where packets pass through ordinary
  * threads, as with a tunnel or a proxy, those otherwise wait for the loop's time slice, and the
- * loop for their packets. See journal/latency-budget.md.
+ * loop for their packets. See journal/measurements/latency-budget.md.
  */
 final class ThreadPriority {
   private static final int NICENESS = 15;

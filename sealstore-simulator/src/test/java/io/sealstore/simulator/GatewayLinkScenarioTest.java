@@ -172,7 +172,7 @@ class GatewayLinkScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-only-stalled-gateway-reachable.md")
+  @ExpectedToFail("journal/bugs/client-failover/only-stalled-gateway-reachable.md")
   void commitsForClientThatReachesOnlyStalledGateway() {
     startLoad(/* isStaged= */ true, /* stripeCount= */ 1);
     List<String> otherIds =

@@ -29,7 +29,7 @@ class OutcomeRetentionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-unresolvable-outcomes.md")
+  @ExpectedToFail("journal/bugs/requests/unresolvable-outcomes.md")
   void resolvesOutcomeAfterManyCommitsInNewSlots() {
     assertResolvesAfterCommits(() -> commitWithId(createTransactionId()));
   }

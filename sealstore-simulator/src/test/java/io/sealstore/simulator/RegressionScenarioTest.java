@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Scripted forms of the failures that random runs have found (journal/simulator.md). */
+/** Scripted forms of the failures that random runs have found (journal/decisions/simulator.md). */
 class RegressionScenarioTest {
   private static final ClusterSpec SPEC = ClusterSpec.of(1, 1, 1, 0);
   private static final int MAX_START_UP_OPERATIONS = 20;

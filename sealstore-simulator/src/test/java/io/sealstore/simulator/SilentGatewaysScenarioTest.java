@@ -20,13 +20,13 @@ class SilentGatewaysScenarioTest {
       SimulatedCluster.startCluster(1, MessageCensus.createSpec(1, 1, GATEWAY_COUNT));
 
   @Test
-  @ExpectedToFail("journal/bug-failover-tries-silent-gateways-in-turn.md")
+  @ExpectedToFail("journal/bugs/client-failover/failover-tries-silent-gateways-in-turn.md")
   void commitsWithinTwoSeconds() {
     assertThat(measureMaxGap(/* pausedCount= */ 7)).isLessThan(Duration.ofSeconds(2));
   }
 
   @Test
-  @ExpectedToFail("journal/bug-failover-tries-silent-gateways-in-turn.md")
+  @ExpectedToFail("journal/bugs/client-failover/failover-tries-silent-gateways-in-turn.md")
   void spendsOneSilenceTimeoutPerPausedGateway() {
     assertThat(measureMaxGap(/* pausedCount= */ 8)).isLessThan(Duration.ofMillis(8 * 600 + 500));
   }

@@ -163,7 +163,7 @@ class SlowDiskLoadScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-slow-disks-collapse-goodput-and-expiry.md",
+      value = "journal/bugs/time/slow-disks-collapse-goodput-and-expiry.md",
       withExceptions = AssertionFailedError.class)
   void leavesNoOutcomeUnknownWhenSaturationStarts() {
     limitDiskBandwidth();
@@ -176,7 +176,7 @@ class SlowDiskLoadScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-saturated-link-repeats-epoch-changes.md",
+      value = "journal/bugs/flow-control/saturated-link-repeats-epoch-changes.md",
       withExceptions = AssertionFailedError.class)
   void leavesNoOutcomeUnknownForRenewalsOnSaturatedLink() {
     limitSharedLinkBandwidth();

@@ -60,7 +60,7 @@ class SlowQuorumStatusScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-status-denies-slow-commits.md")
+  @ExpectedToFail("journal/bugs/operations/status-denies-slow-commits.md")
   void reportsClusterAsAvailable() {
     assertThat(statuses).allMatch(ClusterStatus::isAvailable);
   }

@@ -33,7 +33,7 @@ class SlowSequencerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-slow-sequencer-undetected.md")
+  @ExpectedToFail("journal/bugs/failure-detection/slow-sequencer-undetected.md")
   void movesToOnlyMachineWithoutCongestion() {
     varyDelays(node -> node.equals(candidates.getLast()) ? 0 : 20, /* seconds= */ 60);
 

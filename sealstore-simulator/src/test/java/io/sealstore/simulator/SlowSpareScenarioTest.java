@@ -22,7 +22,7 @@ class SlowSpareScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-drain-waits-for-slow-spares.md",
+      value = "journal/bugs/operations/drain-waits-for-slow-spares.md",
       withExceptions = AssertionFailedError.class)
   void drainsReplicaToSlowSpare() {
     replaceSlowReplica();

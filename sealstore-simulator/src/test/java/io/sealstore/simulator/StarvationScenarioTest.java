@@ -152,7 +152,8 @@ class StarvationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("either the attempt or the buyers must fail: journal/bug-reservation-limits.md")
+  @ExpectedToFail(
+      "either the attempt or the buyers must fail: journal/bugs/contention/reservation-limits.md")
   void commitsLongAttemptForWhichBuyersCannotWait() {
     repeatTransaction(DEFAULT, tx -> updateKey(tx, HOT_SEAT));
 

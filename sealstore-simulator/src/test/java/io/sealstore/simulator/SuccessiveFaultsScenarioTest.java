@@ -19,19 +19,19 @@ class SuccessiveFaultsScenarioTest {
   @AutoClose private SimulatedCluster cluster;
 
   @Test
-  @ExpectedToFail("journal/bug-dead-host-plus-restart.md")
+  @ExpectedToFail("journal/bugs/failure-detection/dead-host-plus-restart.md")
   void commitsWhileOneLayoutServerIsDeadAndAnotherHasRestarted() {
     assertCommitsAfterDeathAndRestart("layout");
   }
 
   @Test
-  @ExpectedToFail("journal/bug-dead-host-plus-restart.md")
+  @ExpectedToFail("journal/bugs/failure-detection/dead-host-plus-restart.md")
   void commitsWhileOneReplicaIsDeadAndAnotherHasRestarted() {
     assertCommitsAfterDeathAndRestart("storage");
   }
 
   @Test
-  @ExpectedToFail("journal/bug-shrunken-group.md")
+  @ExpectedToFail("journal/bugs/failure-detection/shrunken-group.md")
   void commitsIfLayoutServerDiesWhenDroppedOneResumes() {
     assertCommitsAfterDeathInShrunkenGroup("layout");
   }
@@ -99,7 +99,7 @@ class SuccessiveFaultsScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-drained-node-rejoins.md",
+      value = "journal/bugs/operations/drained-node-rejoins.md",
       withExceptions = AssertionError.class)
   void prefersSpareToDrainedNodeThatHasRestartedWithAllLayoutServers() {
     SimulatedNode drained = drainStorageNode();

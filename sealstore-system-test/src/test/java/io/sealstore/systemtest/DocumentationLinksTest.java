@@ -57,7 +57,8 @@ class DocumentationLinksTest {
   static List<Path> listPages(Path rootDirectory) throws IOException {
     List<Path> pages = new ArrayList<>();
     for (String name : PAGE_DIRECTORIES) {
-      try (Stream<Path> paths = Files.list(rootDirectory.resolve(name))) {
+      int maxDepth = name.equals("journal") ? Integer.MAX_VALUE : 1;
+      try (Stream<Path> paths = Files.walk(rootDirectory.resolve(name), maxDepth)) {
         paths.filter(path -> path.toString().endsWith(".md")).forEach(pages::add);
       }
     }

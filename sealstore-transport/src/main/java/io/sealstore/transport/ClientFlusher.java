@@ -10,7 +10,7 @@ import java.util.Queue;
  * Writes a host's connections between clients and gateways in rounds. A write costs as much CPU as
  * about 20 messages, so a round that wrote many shared connections delays the next one, which then
  * has more messages per write. A single connection never waits, nor do connections that carry one
- * message at a time. See journal/socket-io.md.
+ * message at a time. See journal/decisions/socket-io.md.
  */
 final class ClientFlusher {
   /** About three times the cost of a write and its read, which bounds their share of a thread. */

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Limits the event loop of a busy host with many peers to two iterations per millisecond. Otherwise
  * it wakes up for nearly every packet and answers each with a packet of its own, which on a virtual
- * machine costs several times the work itself. See journal/scale-out.md.
+ * machine costs several times the work itself. See journal/measurements/scale-out.md.
  */
 final class LoopPacer {
   static final long PERIOD_NANOS = MICROSECONDS.toNanos(500);

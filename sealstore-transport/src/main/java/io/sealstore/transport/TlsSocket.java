@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves the bytes of an established connection between its socket, its TLS engine and its peer. The
  * channel's pipeline does the same, but touches dozens of objects per message, each of which is a
- * cache miss on a host with thousands of connections. See journal/gateway-cost.md.
+ * cache miss on a host with thousands of connections. See journal/measurements/gateway-cost.md.
  */
 final class TlsSocket implements EstablishedSocket, EpollIoHandle {
   /** Receives the input of a socket, and the cause of its end. */

@@ -76,7 +76,7 @@ class OpenApiTest {
    * OpenAPI Generator wraps such a property in JsonNullable, which reads a blank string as absent.
    */
   @Test
-  @ExpectedToFail("journal/bug-http-generated-client-drops-blank-bytes.md")
+  @ExpectedToFail("journal/bugs/clients/http-generated-client-drops-blank-bytes.md")
   void hasNoOptionalValueWithoutType() {
     boolean isRequired = readStrings(SCHEMAS.at("/StoredRecord/required")).contains("value");
     JsonNode schema = SCHEMAS.get(formatSchemaType(SCHEMAS.at("/StoredRecord/properties/value")));

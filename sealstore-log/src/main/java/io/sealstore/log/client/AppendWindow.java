@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Limits the bytes that an appender has in flight. A replica still receives and writes the entries
  * that become no-ops, so a burst or its resends would keep a slow link or disk too busy for any
  * entry to be acknowledged in time. A full window doubles with each round trip that has little
- * queueing. See journal/bug-slow-disks-collapse-goodput-and-expiry.md.
+ * queueing. See journal/bugs/time/slow-disks-collapse-goodput-and-expiry.md.
  */
 final class AppendWindow {
   /** A limit grows beyond this only while it is reached, so the path has carried half of it. */

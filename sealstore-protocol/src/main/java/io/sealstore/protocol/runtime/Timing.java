@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * The periods and bounds that the roles and the client share. A class uses one of these, or derives
  * its duration from one, unless a measurement has set a value for that class alone. See
- * journal/code-structure.md.
+ * journal/decisions/code-structure.md.
  */
 public final class Timing {
   // Periods.

@@ -73,7 +73,7 @@ public final class LocalCluster {
 
   /**
    * Applies to the nodes that are launched from now on. It is off by default, because it takes a
-   * minute of CPU time per node, all on one machine. See journal/cold-start.md.
+   * minute of CPU time per node, all on one machine. See journal/decisions/cold-start.md.
    */
   public void setWarmUpEnabled(boolean isEnabled) {
     isWarmUpEnabled = isEnabled;

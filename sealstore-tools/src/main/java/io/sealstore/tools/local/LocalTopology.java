@@ -52,7 +52,8 @@ public record LocalTopology(
 
   /**
    * Returns the smallest cluster that carries its load after {@code tolerance} failures. A gateway
-   * is one thread, and one alone saturates before a reader does. See journal/gateway-failover.md.
+   * is one thread, and one alone saturates before a reader does. See
+   * journal/decisions/gateway-failover.md.
    */
   public static LocalTopology createDefault(int tolerance) {
     return new LocalTopology(

@@ -1,4 +1,7 @@
-/** Has the JIT compiler compile a node's code before its traffic. See journal/cold-start.md. */
+/**
+ * Has the JIT compiler compile a node's code before its traffic. See
+ * journal/decisions/cold-start.md.
+ */
 @NullMarked
 package io.sealstore.tools.warmup;
 

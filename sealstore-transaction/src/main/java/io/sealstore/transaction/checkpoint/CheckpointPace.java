@@ -6,7 +6,7 @@ import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 /**
  * The pacing rule: every record is rewritten once per cycle, and a cycle is a fixed growth of the
  * log. So checkpoints are a constant share of the log at any load. A cycle ends when either the
- * batches or their disk space reach their limit. See journal/rolling-checkpoints.md.
+ * batches or their disk space reach their limit. See journal/decisions/rolling-checkpoints.md.
  *
  * @param checkpointBytes the size of one cycle's checkpoints
  * @param storedBytes the same after compression

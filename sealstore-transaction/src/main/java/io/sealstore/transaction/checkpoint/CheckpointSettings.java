@@ -26,7 +26,7 @@ public record CheckpointSettings(
 
   /**
    * Replay over a network is slower, and disks that each hold one copy can take more checkpoints.
-   * See journal/restart-time.md.
+   * See journal/measurements/restart-time.md.
    */
   public static final CheckpointSettings SEPARATE_HOSTS =
       createDefault(/* maxReplayBytes= */ 6_500_000_000L);

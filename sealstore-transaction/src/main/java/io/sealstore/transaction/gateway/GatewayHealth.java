@@ -26,7 +26,7 @@ import java.util.TreeMap;
 /**
  * Sets this gateway's weight by one rule: it sends its clients away while it completes no commits,
  * or no reads of some shard, and another gateway does. The layout servers say whether another does.
- * In a failover none does, so no client reconnects. See journal/end-to-end-failover.md.
+ * In a failover none does, so no client reconnects. See journal/decisions/end-to-end-failover.md.
  */
 final class GatewayHealth {
   /** Within this time the other gateways report a stall that they share, or their recovery. */

@@ -42,7 +42,7 @@ final class RequestQueue<R> {
 
   /**
    * Exceeds the time from a grant to its release even under load, because a retry that reads any
-   * earlier loses the same conflict again. See journal/fairness.md.
+   * earlier loses the same conflict again. See journal/decisions/fairness.md.
    */
   private static final long PREFERRED_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
 

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  * library.
  *
  * <p>Huge pages make random access faster, but the first access to one can pause for milliseconds
- * in a virtual machine, so a large store has its next pages populated (journal/reader-state.md).
+ * in a virtual machine, so a large store has its next pages populated
+ * (journal/decisions/reader-state.md).
  */
 final class PagePool implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 32 << 20;

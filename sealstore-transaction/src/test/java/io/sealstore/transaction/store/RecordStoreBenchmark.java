@@ -17,8 +17,8 @@ import java.util.function.IntFunction;
 /**
  * Measures the thread CPU time of a {@link RecordStore} with uniformly random keys. The argument is
  * the record count: three quarters are seats, 500 to a partition, and the rest are holds without a
- * sort key. Keys are created outside the timed sections. See journal/reader-state.md for the
- * command and results.
+ * sort key. Keys are created outside the timed sections. See journal/decisions/reader-state.md for
+ * the command and results.
  */
 final class RecordStoreBenchmark {
   /** A key, and its encoding followed by a value. */

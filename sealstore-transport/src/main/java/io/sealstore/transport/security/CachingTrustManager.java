@@ -18,7 +18,8 @@ import javax.net.ssl.X509TrustManager;
 
 /**
  * The JDK's certificate validation, whose successes are reused for a second. Thousands of clients
- * share a certificate, and each handshake still proves possession of its key. See journal/tls.md.
+ * share a certificate, and each handshake still proves possession of its key. See
+ * journal/decisions/tls.md.
  */
 final class CachingTrustManager extends X509ExtendedTrustManager {
   private static final int MAX_CACHED_COUNT = 1024;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the new transactions of one connection as its gateway says. Those beyond a window wait
  * here in order, and the gateway is told how many, so it alone decides whether that is an overload.
- * Only then are they refused. See journal/overload.md.
+ * Only then are they refused. See journal/decisions/overload.md.
  */
 public final class Throttle {
   /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */

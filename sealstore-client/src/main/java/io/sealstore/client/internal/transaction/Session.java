@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * environment's thread accesses that state.
  *
  * <p>The layers of a client are subclasses, so that a thread with thousands of clients loads one
- * object for each. See journal/code-structure.md.
+ * object for each. See journal/decisions/code-structure.md.
  */
 abstract class Session extends Requester {
   /** What the sessions of one thread share. */

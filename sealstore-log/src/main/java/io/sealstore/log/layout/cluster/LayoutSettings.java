@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.protocol.runtime.DetectionTiming;
 
 /**
- * The timing of failure detection and reconfiguration (journal/failure-detection.md).
+ * The timing of failure detection and reconfiguration (journal/decisions/failure-detection.md).
  *
  * @param tickNanos how often a layout server checks its timeouts
  * @param heartbeatIntervalNanos also the interval at which unanswered requests are sent again

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Judges the epoch by whether commits and reads complete, and tells each gateway how the others do.
  * The epoch is stalled while most gateways are, or while the log releases nothing. See
- * journal/end-to-end-failover.md.
+ * journal/decisions/end-to-end-failover.md.
  */
 public final class ProgressMonitor {
   /** A gateway too reports a stall after this many heartbeat intervals without a completion. */

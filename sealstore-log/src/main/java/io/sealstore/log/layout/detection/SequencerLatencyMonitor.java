@@ -22,7 +22,7 @@ import java.util.Optional;
 /**
  * Compares the round trip to the sequencer with those to the standbys. A sequencer may be slow only
  * because it has the load, so each node is also judged by its latency when it last had it. An
- * overload therefore tries each candidate once. See journal/slow-machines.md.
+ * overload therefore tries each candidate once. See journal/decisions/slow-machines.md.
  */
 public final class SequencerLatencyMonitor {
   /** A standby is idle, so the sequencer is compared with twice its latency plus this. */

@@ -10,7 +10,8 @@ import io.sealstore.protocol.runtime.LoadTiming;
  * flight divided by the completion rate is the mean delay, wherever the requests wait: at a reader,
  * in the log, or in this gateway's own sockets.
  *
- * <p>There is no limit until the {@link OverloadDetector} reports one. See journal/overload.md.
+ * <p>There is no limit until the {@link OverloadDetector} reports one. See
+ * journal/decisions/overload.md.
  */
 final class ConcurrencyLimit {
   static final int UNLIMITED = Integer.MAX_VALUE;

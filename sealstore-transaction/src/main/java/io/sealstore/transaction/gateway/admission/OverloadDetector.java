@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Distinguishes an overload, which must be refused, from the backlog of a stall, which must drain.
  * An overload starts when a queue grows quickly or does not shrink, and ends when few requests are
- * refused. See journal/overload.md.
+ * refused. See journal/decisions/overload.md.
  */
 final class OverloadDetector {
   /** In service time. After a stall a queue still grows, while the JVMs recompile their code. */

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Appends the mutations of large commits as parts, ahead of their records (rule 14). Few parts are
  * in flight, so they delay the other entries by little, and slow down with the slowest of the
- * links, disks and readers. See journal/large-commits.md.
+ * links, disks and readers. See journal/decisions/large-commits.md.
  */
 public final class PayloadUploader {
   /** However long a round trip is, the parts of the largest commit pass before a client resends. */

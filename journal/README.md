@@ -1,0 +1,117 @@
+# Journal
+
+Each file says what the problem was, which options were tried, with their numbers, and what failed.
+The files are not kept up to date: [the manual](../README.md#documentation) describes today's product.
+
+## Decisions
+
+- [The append path](decisions/append-path.md)
+- [Backup and restore](decisions/backup.md)
+- [Change feed](decisions/change-feed.md)
+- [Checking log time and deadline keys](decisions/checking-log-time.md)
+- [Checkpoints, trim and restore](decisions/checkpoints.md)
+- [The client's core](decisions/client-core.md)
+- [What an application needs to adopt the store](decisions/client-distribution.md)
+- [What the client may conclude about a commit](decisions/client-outcomes.md)
+- [Layers of the client, flush order, backoff, pauses and timing constants](decisions/code-structure.md)
+- [The opening second](decisions/cold-start.md)
+- [The conflict table](decisions/conflict-table.md)
+- [Tying the Java to the models: traces, mutants and fuzzing](decisions/conformance.md)
+- [Continuous backup](decisions/continuous-backup.md)
+- [The number of counters](decisions/counters.md)
+- [Bounded disks, and checkpoints that do not disturb commits](decisions/disk-space.md)
+- [Failover by completion](decisions/end-to-end-failover.md)
+- [Expiry in the record store](decisions/expiry-in-the-store.md)
+- [Time and expiry](decisions/expiry.md): **superseded** by [Log time: replay decides expiry](decisions/log-time.md)
+- [Failure detection](decisions/failure-detection.md)
+- [Fairness on hot keys](decisions/fairness.md)
+- [Thousands of HTTP feed subscribers](decisions/feed-subscribers.md)
+- [The collector and the heap](decisions/garbage-collection.md)
+- [Leaving a slow gateway](decisions/gateway-failover.md)
+- [Checking the promises from outside](decisions/history-checker.md)
+- [When the sequencer fills a hole](decisions/hole-filling.md)
+- [Hot records on a real cluster](decisions/hot-records.md)
+- [The HTTP interface](decisions/http-api.md)
+- [Snapshots and retries over HTTP](decisions/http-snapshots.md)
+- [Large commits](decisions/large-commits.md)
+- [Recognizing the processes of a local cluster](decisions/local-processes.md)
+- [Modelling the log and layout Paxos](decisions/log-model.md)
+- [Log time in gateways and in the client](decisions/log-time-in-gateways.md)
+- [Log time: replay decides expiry](decisions/log-time.md)
+- [Recovering without a member that does not return](decisions/lost-members.md)
+- [Deriving the codec from the records](decisions/message-codec.md)
+- [Directories without a log id are adopted offline](decisions/offline-adoption.md)
+- [Snapshots that only age ends](decisions/old-snapshots.md)
+- [One-round-trip transactions](decisions/one-round-trip.md)
+- [Online operations](decisions/online-operations.md)
+- [The on-sale with expiring holds and idempotent payments](decisions/onsale-with-expiry.md)
+- [What the tools may call success](decisions/operator-tools.md)
+- [Name resolution, host names, permissions and read errors](decisions/ordinary-environments.md)
+- [Overload](decisions/overload.md)
+- [Numbering the log across epochs](decisions/positions.md)
+- [The read barrier, and when to skip it](decisions/read-barrier.md)
+- [Which replica serves a read](decisions/reader-selection.md)
+- [Reader state: an off-heap multi-version store](decisions/reader-state.md)
+- [Reconfiguration](decisions/reconfiguration.md)
+- [The log decides the outcome of a request](decisions/request-identity.md)
+- [Bounding the work of one request](decisions/request-isolation.md)
+- [Resetting log time after the clocks were ahead](decisions/reset-of-log-time.md)
+- [States that a restore or backup must declare](decisions/restore-and-backup-markers.md)
+- [Keeping a restore apart from clients and from the old log](decisions/restore-isolation.md)
+- [Rolling checkpoints](decisions/rolling-checkpoints.md)
+- [Conflicts of scans](decisions/scan-conflicts.md)
+- [The packets at the sequencer's machine](decisions/sequencer-packets.md)
+- [The simulator](decisions/simulator.md)
+- [Slow machines](decisions/slow-machines.md)
+- [Socket I/O and batch policies](decisions/socket-io.md)
+- [Telling damage from a torn write](decisions/storage-damage.md)
+- [Making the log's fsync cheap](decisions/storage-fsync.md)
+- [Log files that recover quickly and never lie](decisions/storage-recovery.md)
+- [From a write's arrival to its durability](decisions/storage-write-path.md)
+- [Mutual TLS](decisions/tls.md)
+- [Modelling transactions and checkpoints](decisions/transaction-model.md)
+- [The transport and the node's runtime](decisions/transport.md)
+- [What `fullyReplicated` proves](decisions/verification.md)
+- [Witnesses of a joint rollback](decisions/witnesses.md)
+
+## Measurements and audits
+
+- [Timing every call and command](measurements/api-timing.md)
+- [Baseline](measurements/baseline.md)
+- [What the fixes of 0.3.0 cost](measurements/correctness-costs.md)
+- [Fault runs](measurements/fault-runs.md)
+- [The cost of a round trip on an event loop](measurements/gateway-cost.md)
+- [Independent audit of version 0.2.0](measurements/independent-audit-0.2.0.md)
+- [Independent audit](measurements/independent-audit.md)
+- [The latency budget on separate machines](measurements/latency-budget.md)
+- [Bounds and state counts of the models](measurements/model-bounds.md)
+- [A trial from the manual alone](measurements/new-user-trial.md)
+- [PostgreSQL on separate machines](measurements/peers-on-separate-machines.md)
+- [Comparing with other stores](measurements/peers.md)
+- [Restart time on separate machines](measurements/restart-time.md)
+- [Scaling out](measurements/scale-out.md)
+- [40M records on one machine](measurements/single-host.md)
+- [Do the new tests fail on the first release?](measurements/tests-against-first-release.md)
+- [1,000 machines](measurements/thousand-machines.md)
+
+## Bugs, by mechanism
+
+Most bugs of `time`, `requests` and `identity` ended when those mechanisms were replaced: see [log time](decisions/log-time.md),
+[request identity](decisions/request-identity.md) and [offline adoption](decisions/offline-adoption.md).
+
+- [backup](bugs/backup)
+- [client-failover](bugs/client-failover)
+- [clients](bugs/clients)
+- [contention](bugs/contention)
+- [disk-space](bugs/disk-space)
+- [failure-detection](bugs/failure-detection)
+- [feed](bugs/feed)
+- [flow-control](bugs/flow-control)
+- [identity](bugs/identity)
+- [operations](bugs/operations)
+- [readers](bugs/readers)
+- [requests](bugs/requests)
+- [security](bugs/security)
+- [storage](bugs/storage)
+- [tests](bugs/tests)
+- [time](bugs/time)

@@ -1,17 +1,0 @@
-# add-authority-accepts-outdated-directory
-
-**Found by** an independent tester (a model) of the operator's tools. **Partly open.**
-
-**How it showed.** Without the current signing key, `add-authority` extended an outdated `ca.crt`. Distributing that locks clients out or revives revoked keys.
-
-**Cause.** Only the nodes have the `ca.crt` that is in force, and the command asked none.
-
-**Fix.** Without `authority.pem`, the command reads the authorities' names from each node's TLS certificate request, which needs no valid identity. It refuses if [any node](bug-add-authority-trusts-one-outdated-node.md) answers with other authorities than the file has.
-
-**Cost.** Without a key, the command waits 5 s for a silent node, and each node sees one failed handshake.
-
-**Still open.** If no up-to-date node answers (add-authority-trusts-only-answering-node), nothing tells an outdated directory from a current one. A refusal would leave no remedy for a lost key and expired certificates, with which no node starts.
-With an `authority.pem`, no node is asked. We first assumed that only an outdated key matches an outdated file. Two later testers (models) showed that the current one matches the file from before step 3 too
-(add-authority-with-current-key-revives-revoked-key). That case has no test of its own. A fix was not attempted: the same check would work, but would make every rotation use the network, and refuse a repeat of step 1 before `ca.crt` is copied.
-
-**Tests.** `SecureClusterTest.addsNoAuthorityToTrustFileThatNodesDoNotUse`. `CredentialIssuerTest.addsNoAuthorityToOutdatedDirectoryWithoutSigningKey` is expected to fail.

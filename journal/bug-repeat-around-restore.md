@@ -1,22 +1,0 @@
-# Repeats before and during a restore
-
-**Reports.** repeat-before-restore-not-final, repeat-during-restore-not-applied, keyed-deletion-after-restore-not-applied and position-during-restore.
-Found by an independent tester (a model) of the clients. [An earlier fix](bug-outcome-during-restore.md) had covered only transaction ids.
-
-| Symptom | Cause | Fix |
-|---|---|---|
-| In the empty cluster, a repeat on the same client denied a payment that the restore then brought back. | The client took an absent key for one that was never written, although the commit was of another log. | The outcome stays unknown until the log's positions show a restore. |
-| During the restore, a repeat was refused with `INVALID_REQUEST`, which counts as final. | That reason needed no [fence](bug-java-payment-repeat-not-held.md), and did not cancel a caller's id. | It needs both, and the fence waits for the end of the restore. The repeat is then a duplicate, or times out. |
-| After it, a copy of a keyed HTTP deletion with its `logId` was "not applied". | The same. | The fence finds the key. Without the key, the outcome is forgotten. |
-| A deletion through a position from within the restore omitted restored records. | Readers answer reads without keys behind the restore's fence, because the restore needs them. | `/v1/position` validates an empty read set instead, which they refuse. |
-
-A new reason for the second case would have broken exhaustive `switch` statements, and `OVERLOADED` is promised never to reach a high priority.
-
-**What remains.** Before the restore's fence, a caller without the first call's id cannot be protected: the cluster is the same as one that will never be restored. The manual says to keep such callers away, and
-`FormerLogClientScenarioTest.deniesNoFormerCommitToRepeatOfOtherClient` is expected to fail.
-
-**Cost.** During a restore, a call with a key fails only at its timeout. In a cluster that was created anew without a restore, the same client's repeat stays unknown while it is repeated within the key's lifetime.
-
-**Tests.** `RepeatTest.trustsAbsentKeyOfOtherLogOnlyAfterRestore` and its Python counterpart; `answersRepeatOnlyAfterRestore` and `cancelsIdThatIsRefusedDuringRestore` in `RestoreScenarioTest`;
-`HttpApiTest.answersDeletionOfOtherLogOnlyFromItsIdempotencyKey`; `RestoreFenceTest.returnsNoPositionOverHttpWithinRestore`.
-Three scripts of `RepeatTest` that end a call with `INVALID_REQUEST` now answer its fence too.
