@@ -9,3 +9,5 @@
 **Open,** and not attempted, for lack of time. The backup's writer does not compute the verdict of a restore's first record, so it does not know where the range should end.
 
 **Test.** `InterruptedRestoreTest.printsNoBackupRangeThatEndsInIncompleteRestore` is expected to fail.
+
+**Ended by** printing no range for a backup that ends in an incomplete restore. See [the decision](../../decisions/restore-and-backup-markers.md).

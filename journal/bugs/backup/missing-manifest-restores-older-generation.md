@@ -13,3 +13,5 @@ Only `ENOENT` counts as missing. Refusing every last generation without a manife
 
 **Tests.** `restoresNoOlderGenerationIfNewestManifestIsMissing` and `restoresNoOlderGenerationIfNewestManifestIsUnreadable` in `BackupSeriesTest`.
 `MissingManifestTest.restoresNoOlderGenerationWithoutCompletionMarker` is expected to fail.
+
+**Ended by** the `unfinished` marker: any other generation without a manifest counts as damaged. See [the decision](../../decisions/restore-and-backup-markers.md).

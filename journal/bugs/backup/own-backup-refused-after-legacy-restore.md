@@ -12,3 +12,5 @@ The restore tool's clock was 8 s ahead. Correct clocks would have needed about 4
 **Test.** `LogEndTest.acceptsRestoredLegacyLogThatGrewAfterItsBackup` is expected to fail.
 
 **Since 0.4.0,** [the offline adoption](../../decisions/offline-adoption.md) replaces this handling of directories without a log id.
+
+**Ended by** `upgrade adopt`, which gives old directories a log id offline and replaces their distributed admission. See [the decision](../../decisions/offline-adoption.md).

@@ -13,3 +13,5 @@ That fix's journal named this cost, but the known issues did not.
 **The old bug was worse,** so that fix stays: over an equally slow link, a function saw an overdue hold and committed. This one applies nothing, and a call with another attempt runs again.
 
 **Test.** `DelayedReadRequestScenarioTest.completesSingleAttemptIfHoldBecomesOverdueDuringTransit` is expected to fail. Its control has a delay of 0.7 s instead of 1.7 s.
+
+**Ended by** log time: a gateway's tick expires all due records, and no read or commit waits for a reader's delete. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -9,3 +9,5 @@
 **Open,** and not attempted. With all delays below 1 s, every replica would repeat the deletes of a slow log. A reader would have to learn which of the earlier ones run.
 
 **Test.** `AwaitedExpiryScenarioTest.failsNoSingleAttemptWhileThirdReaderSweeps` is expected to fail.
+
+**Ended by** log time: a gateway's tick expires all due records, and no read or commit waits for a reader's delete. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -12,3 +12,5 @@ The id of a failed repeat of A then omits B, and resolves to "not applied" for a
 **Test,** expected to fail. `SharedThreadRepeatScenarioTest.resolvesCallWhoseFutureHasTimedOutByIdOfRepeat`.
 
 **Since 0.4.0** the mechanism is [replaced](../../decisions/request-identity.md), and these tests are no longer expected to fail.
+
+**Ended by** key ids and the limit of a repeat, which the log decides. See [the decision](../../decisions/request-identity.md).

@@ -15,3 +15,5 @@ Or a gateway could accept a round of its layout servers in place of a new client
 **Test.** `HttpStaleReadTest.answersNewConnectionsDuringOutage` is expected to fail.
 
 **Fixed in 0.4.0.** A thread starts with the log id on which the other threads agree. One whose first request began before any thread had an id still needs its own barrier.
+
+**Ended by** starting each HTTP thread's client in the log of the other threads. See [the decision](../../decisions/offline-adoption.md).

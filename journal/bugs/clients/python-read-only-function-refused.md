@@ -32,3 +32,5 @@ The pages need one snapshot, and the HTTP API has no read at a given one. That n
 - A validation with `read-only` access is a new path too, and loses to writers, because that access cannot reserve.
 
 `test_scans_several_pages_with_read_only_access` is expected to fail.
+
+**Ended by** the rewrite of the Python client on snapshots over HTTP, with retries that the gateway drives. See [the decision](../../decisions/http-snapshots.md).

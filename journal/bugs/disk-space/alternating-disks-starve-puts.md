@@ -10,3 +10,5 @@ On `2405f8d8`, 82% committed, and without expiring records 85%.
 **Regression** of `6899c722`, which fixed [overdue-hold-sold-after-disks-recover](../time/overdue-hold-sold-after-disks-recover.md). It stays, because the old bug was worse: purchases committed on expired holds.
 
 **Tests.** In `ExpiryAfterFullDisksScenarioTest`, `acceptsPutsBetweenFullPeriodsWhileRecordsExpire` is expected to fail. `acceptsPutsBetweenFullPeriodsWithoutExpiries` is its control.
+
+**Ended by** log time: a gateway's tick expires all due records, and no read or commit waits for a reader's delete. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -12,3 +12,5 @@ the node "holds data of epoch=1, but the layout servers know only epoch=0". No c
 **Test.** `RandomRunTest.bootstrapsWithDamagedNewDisk` runs that seed, and is expected to fail. A scripted scenario should replace it before the roles change again.
 
 **Since 0.4.0,** [the offline adoption](../../decisions/offline-adoption.md) replaces this handling of directories without a log id.
+
+**Ended by** `upgrade adopt`, which gives old directories a log id offline and replaces their distributed admission. See [the decision](../../decisions/offline-adoption.md).

@@ -20,3 +20,5 @@ A timeout would bring the loss back whenever the other former member is late. A 
 **Tests.** `UpgradeDuringRepairScenarioTest`. `keepsRecordsIfReplacedReplicaStartsWithFormerDisk` and the search `admission-limit-unrepaired-replicas` are expected to fail.
 
 **Since 0.4.0,** [the offline adoption](../../decisions/offline-adoption.md) replaces this handling of directories without a log id.
+
+**Ended by** `upgrade adopt`, which gives old directories a log id offline and replaces their distributed admission. See [the decision](../../decisions/offline-adoption.md).

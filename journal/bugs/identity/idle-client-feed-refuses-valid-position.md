@@ -13,3 +13,5 @@ A fix needs a log id in `openChangeFeed`, or unique positions, for which [an att
 **Tests.** `ChangeFeedPrefetchTest.startsAtOtherClientsPositionOfNewLogThatClientHasNotNoticed` is expected to fail. `startsOnlyAtPositionZeroInClusterThatWasCreatedAnewSinceOpening` demands the opposite for the same position.
 
 **Since 0.4.0,** `openChangeFeed` takes the log id of the position, and then accepts it. A bare position is refused as before.
+
+**Ended by** passing a stored position with its `logId`. A bare position names no log, which is a stated limit. See [the decision](../../decisions/offline-adoption.md).

@@ -26,3 +26,5 @@ those spares. Stop all nodes, and give the stale ones empty directories. Startin
 **Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup`, `admitsCurrentServersAfterStaleOnesOfFullGroup` and `ignoresTwoFormerLayoutServersBesideRestartedShrunkenGroup`.
 
 **Since 0.4.0,** [the offline adoption](../../decisions/offline-adoption.md) replaces this handling of directories without a log id.
+
+**Ended by** `upgrade adopt`, which gives old directories a log id offline and replaces their distributed admission. See [the decision](../../decisions/offline-adoption.md).

@@ -22,3 +22,5 @@ Deleting `storage.state` before the admission: after a transient error, that wou
 **Tests.** `UpgradeScenarioTest.servesDespiteUnreadableStateFileAtFirstStart` and `UnreadableUpgradeScenarioTest`, in which `servesDespiteUnreadableStateOfReplicaWithoutRecords` is expected to fail.
 
 **Since 0.4.0,** [the offline adoption](../../decisions/offline-adoption.md) replaces this handling of directories without a log id.
+
+**Ended by** `upgrade adopt`, which names the unreadable file, so that the operator can delete it. See [the decision](../../decisions/offline-adoption.md).

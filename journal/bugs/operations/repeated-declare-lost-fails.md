@@ -9,3 +9,5 @@
 **Open,** and not attempted, for lack of time. The repeat has no effect. Accepting every unknown id would report success for a misspelled one.
 
 **Test.** `LostHostTest.repeatsDeclarationOfMembersThatClusterFileHasReplaced` is expected to fail.
+
+**Ended by** letting `declare-lost` accept an unknown id if the cluster waits for no node. See [the decision](../../decisions/restore-and-backup-markers.md).

@@ -9,3 +9,5 @@
 **Fix.** None was attempted. The tester proposes to read all unwritten keys together, and to repeat the attempt if a known version has changed.
 
 **Test.** `test_reads_one_snapshot_after_earlier_read_of_one_key` is expected to fail.
+
+**Ended by** the rewrite of the Python client on snapshots over HTTP, with retries that the gateway drives. See [the decision](../../decisions/http-snapshots.md).

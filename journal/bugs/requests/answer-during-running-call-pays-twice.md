@@ -13,3 +13,5 @@ The reverted attempt to fix that bug missed it, because a running first call had
 **Test,** expected to fail. `SharedThreadRepeatScenarioTest.remembersCommitForCallThatRunsDuringAnswer`. Python has none.
 
 **Since 0.4.0** the mechanism is [replaced](../../decisions/request-identity.md), and these tests are no longer expected to fail.
+
+**Ended by** key ids and the limit of a repeat, which the log decides. See [the decision](../../decisions/request-identity.md).

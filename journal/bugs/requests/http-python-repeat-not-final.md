@@ -46,3 +46,5 @@ in a proxy. A gateway that is paused before the call now holds only the request 
 
 **Alternatives.** An absolute deadline in the request would make the answer depend on clocks. Sending one id twice needs every
 refusal of the second copy to come from the log.
+
+**Ended by** the stored refusal of an HTTP commit with a key, as far as `request-without-identity` is concerned. A copy that arrives after the lifetime of its key is a stated limit. See [the decision](../../decisions/request-identity.md).

@@ -14,3 +14,5 @@ A new key for each new request avoids this one.
 **Tests,** expected to fail. `SharedThreadRepeatScenarioTest.omitsCommitWithDeletedKeyFromIdOfNewRequest`, and `test_omits_commit_with_deleted_key_from_id_of_new_request` in Python.
 
 **Since 0.4.0** the mechanism is [replaced](../../decisions/request-identity.md), and these tests are no longer expected to fail.
+
+**Ended by** key ids and the limit of a repeat, which the log decides. See [the decision](../../decisions/request-identity.md).

@@ -9,3 +9,5 @@
 **Open,** and not attempted, for lack of time. Repeating the call is safe, and uses the next gateway. An idempotency key per page would keep the count of `delete_range`.
 
 **Test.** `test_leaves_gateway_that_is_silent_during_deletion` in `test_gateways.py` is expected to fail.
+
+**Ended by** the rewrite of the Python client on snapshots over HTTP, with retries that the gateway drives. See [the decision](../../decisions/http-snapshots.md).

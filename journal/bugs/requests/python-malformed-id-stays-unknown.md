@@ -14,3 +14,5 @@
 
 **Still open: python-non-string-id-stays-unknown.** A later tester (a model) passed `None`, the `transaction_id` of a failed `delete_range`. The gateway's message for a wrong type differs, so the outcome stays unknown.
 No fix was attempted; a check of the type before the request should suffice. `test_rejects_transaction_id_that_is_no_string` is expected to fail.
+
+**Ended by** the rewrite of the Python client on snapshots over HTTP, with retries that the gateway drives. See [the decision](../../decisions/http-snapshots.md).

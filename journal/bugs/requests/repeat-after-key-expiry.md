@@ -24,3 +24,5 @@ In `RepeatTest`, `returnsNoRecordOfUnidentifiedRequestAfterExpiryOfForgottenComm
 In Python, `test_remembers_commit_until_each_overlapping_caller_has_answer` and `test_returns_no_result_of_later_request_to_repeat_of_forgotten_commit`.
 
 **Since 0.4.0** the mechanism is [replaced](../../decisions/request-identity.md), and these tests are no longer expected to fail.
+
+**Ended by** deadline keys and the limit of a repeat. A key with a lifetime still commits again if another client repeats it after its expiry, which is a stated limit. See [the decision](../../decisions/request-identity.md).

@@ -20,3 +20,5 @@ A new reason for the second case would have broken exhaustive `switch` statement
 **Tests.** `RepeatTest.trustsAbsentKeyOfOtherLogOnlyAfterRestore` and its Python counterpart; `answersRepeatOnlyAfterRestore` and `cancelsIdThatIsRefusedDuringRestore` in `RestoreScenarioTest`;
 `HttpApiTest.answersDeletionOfOtherLogOnlyFromItsIdempotencyKey`; `RestoreFenceTest.returnsNoPositionOverHttpWithinRestore`.
 Three scripts of `RepeatTest` that end a call with `INVALID_REQUEST` now answer its fence too.
+
+**Ended by** `bootstrap --for-restore` for a repeat before the restore: such a cluster serves no client until then. See [the decision](../../decisions/restore-and-backup-markers.md).

@@ -34,3 +34,5 @@ The fix was tested in the simulator only. Its model later showed [further cases]
 
 **Tests.** `ClusterConfigTest.usesHostAsDefaultFailureDomainOfNodesWithoutDisk`. In `ClusterTimeScenarioTest`, `keepsTimeToLiveIfFastClockIsCorrectedDuringSuspension` and those on a `JointSuspension`.
 `keepsTimeToLiveAfterJointSuspensionWhileNoRunningHostReplies` is expected to fail.
+
+**Ended by** log time: every time bound comes from one round of the read barrier, so no suspension needs detection, provided that at most f storage clocks of a stripe are wrong. See [the decision](../../decisions/log-time.md).

@@ -10,3 +10,5 @@ At tolerance 1 on three hosts, with one down, every hold did. It is no regressio
 **No fix was attempted.** It was found too late to test a change before the release.
 
 **Test.** `FastLayoutClockScenarioTest.expiresHoldOnTimeIfCorrectClockRepliesLast` is expected to fail. Its control, `expiresHoldOnTimeIfFastClockRepliesLast`, differs only in the order of the replies. Neither checks the commit time or tolerance 1.
+
+**Ended by** log time for the clocks of layout servers, which no longer decide expiry. It remains a stated limit for replicas: if no majority outvotes a wrong clock, expiry is late. See [the decision](../../decisions/log-time.md).

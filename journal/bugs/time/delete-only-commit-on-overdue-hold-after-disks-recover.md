@@ -11,3 +11,5 @@ So `6899c722`, the fix of [overdue-hold-sold-after-disks-recover](overdue-hold-s
 **Remedy.** A purchase that also puts a record is refused or waits.
 
 **Tests.** In `ExpiryAfterFullDisksScenarioTest`, `commitsNoDeleteThatDependsOnOverdueHold` is expected to fail. It reads the hold instead of sending a condition. `commitsNoDeleteThatDependsOnOverdueHoldWithoutFullDisks` is its control.
+
+**Ended by** log time: replay aborts a commit whose reads have expired. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -14,3 +14,5 @@ Taking the first gateway that answers was rejected by reasoning: two near ones t
 **Open.** An idle sweep still notices nothing. Periodic pings from every reader would, but were not attempted, because they add client sessions to every gateway of a healthy cluster, and there was no time to test that.
 
 **Tests.** `SilentSweepGatewayScenarioTest`. Its `deletesHoldBeforeItIsOverdue` is expected to fail.
+
+**Ended by** log time: a gateway's tick expires all due records, and no read or commit waits for a reader's delete. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -13,3 +13,5 @@ With a right clock, and on 2405f8d8, they took 0.02 s at a cut.
 **The old bug was worse,** so that fix stays: sales committed on expired holds, without a wrong clock.
 
 **Test.** `ReaderWithoutTimeScenarioTest.returnsValidHoldAfterReadingsResumeIfClockIsAhead` is expected to fail. Its control has a right clock.
+
+**Ended by** log time: a read takes its time from its barrier, and a reader's clock decides nothing. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -42,3 +42,5 @@ Apart from the bugs that are linked above, each case needs suspensions of over 2
 **Attempted.** Without the limit of 2 s, all three tests pass. But one fast clock then prolongs every new hold by its whole error, also after its correction. Four tests fail: `neitherAdvancesNorStopsTimeWithOneWrongClock`,
 `keepsTimeOnThreeHostsWithOneDownAndOneWrongClock`, `ignoresLastReadingOfStoppedLayoutServer` and `expiresHoldOnTimeAfterRestartOfLayoutServerWithKnownClockError`. It was reverted.
 No rule is on time in both of two executions with equal replies, so a fix must give up timely expiry beside one wrong clock while a layout server is down.
+
+**Ended by** log time: every time bound comes from one round of the read barrier, so no suspension needs detection, provided that at most f storage clocks of a stripe are wrong. See [the decision](../../decisions/log-time.md).

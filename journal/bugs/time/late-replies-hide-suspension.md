@@ -18,3 +18,5 @@ With a delay of 1.2 s and two suspensions of 1.6 s, a commit was applied again a
 **No fix was attempted.** It was found too late to test a change before the release.
 
 **Tests.** The two tests of `JointSuspensionScenarioTest` that end in `IfRepliesAreLate` are expected to fail. Their control is `keepsTimeToLiveAfterSuspensionIfRepliesAreNotLate`. The model has no round trips.
+
+**Ended by** log time: every time bound comes from one round of the read barrier, so no suspension needs detection, provided that at most f storage clocks of a stripe are wrong. See [the decision](../../decisions/log-time.md).

@@ -24,3 +24,5 @@ If the disks fill again within that time, [the refusals continue](../disk-space/
 - Reads return overdue records for up to 2 s after space has returned. An attempt that makes such a read untracked or under a reservation, and commits after the refusals have ended, is not checked.
 
 A tester later showed on the real system that [a purchase with only deletes](delete-only-commit-on-overdue-hold-after-disks-recover.md) is not covered either.
+
+**Ended by** log time: replay aborts a commit whose reads have expired. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -10,3 +10,5 @@
 Such a commit must need its lease (`OverdueGuard.needsLease`), and be checked if the filter cancels it.
 
 **Test.** `LateReadInTurnScenarioTest.commitsConditionOnHoldThatHasBecomeOverdueInTurn` is expected to fail. The test before it is its control.
+
+**Ended by** log time: a gateway's tick expires all due records, and no read or commit waits for a reader's delete. See [the decision](../../decisions/log-time-in-gateways.md).

@@ -11,3 +11,5 @@
 **Tests.** In a rerun, single `/v1/scan` requests took 7.2 to 13.7 s, while the client's 15 s allow requests of 3, 6 and 6 s.
 `test_completes_slow_scan_that_needs_half_of_its_timeout` in `python/tests/test_gateways.py` has a tenth of these times, and is expected to fail. `test_completes_slow_scan_with_long_timeout` is its control.
 Their mock gateway decides by the request's `timeoutMillis`, so the machine's load cannot change the result. It has no deletes: a fix that adds a field for the age must add it to the mock too.
+
+**Ended by** log time for slow deletes: no read waits for a purge. A read of an overdue record still waits for a tick, so it can time out while each tick takes 6 s. `ReaderCatchUpScenarioTest` keeps that case as expected failures, also for the read-only calls that completed in 0.3.0. See [the decision](../../decisions/log-time-in-gateways.md).

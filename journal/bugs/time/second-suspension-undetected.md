@@ -11,3 +11,5 @@ Only the run time can then show a suspension, and it allows 10 % of the silence 
 **No fix was attempted.** It was found too late to test a change before the release.
 
 **Test.** `JointSuspensionScenarioTest.keepsTimeToLiveAfterSecondSuspensionDuringSilence` is expected to fail. Its control is `keepsTimeToLiveAfterFirstSuspensionDuringSilence`. The model corrects no suspended clock.
+
+**Ended by** log time: every time bound comes from one round of the read barrier, so no suspension needs detection, provided that at most f storage clocks of a stripe are wrong. See [the decision](../../decisions/log-time.md).

@@ -10,3 +10,5 @@
 A fix needs a clock round that starts after the request has arrived, before each answer or commit that depends on an expiring record. Those would then take another round trip, and stop while most layout servers are unreachable.
 
 **Test.** `ReaderWithoutTimeScenarioTest.withholdsOverdueHoldAfterSuspensionOfGatewaysToo` is expected to fail.
+
+**Ended by** log time: a read takes its time from its barrier, and a reader's clock decides nothing. See [the decision](../../decisions/log-time-in-gateways.md).

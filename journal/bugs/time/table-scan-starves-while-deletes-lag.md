@@ -19,3 +19,5 @@ Two simpler forms were rejected by reasoning. Using the age at once would let an
 **Cost.** One byte in each read request of wire format 3. While deletes take over 2 s, a read-only call can return records that have become overdue since its start.
 
 **Tests.** In `ReaderCatchUpScenarioTest`: `scansTableWhileEachDeleteTakesSixSeconds`, `scansPartitionWhileEachDeleteTakesSixSeconds` and the three after it. `scansPartitionInCallThatCanWriteWhileEachDeleteTakesSixSeconds` is expected to fail.
+
+**Ended by** log time for slow deletes: no read waits for a purge. A read of an overdue record still waits for a tick, so it can time out while each tick takes 6 s. `ReaderCatchUpScenarioTest` keeps that case as expected failures, also for the read-only calls that completed in 0.3.0. See [the decision](../../decisions/log-time-in-gateways.md).

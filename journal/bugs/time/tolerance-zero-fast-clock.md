@@ -14,3 +14,5 @@ The server's return discards the decided bounds, without which the other clocks 
 This one is likelier, though: it needs one wrong clock and a short pause, and the old one a joint suspension while the layout server was down.
 
 **Tests.** In `FastLayoutClockScenarioTest`, `expiresHoldOnTimeAfterPauseOfLayoutServer` and `expiresHoldOnTimeWhileLayoutServerIsDownAfterPause` are expected to fail. Each has a control without the pause. The model omits tolerance 0.
+
+**Ended by** log time for the clocks of layout servers, which no longer decide expiry. It remains a stated limit for replicas: if no majority outvotes a wrong clock, expiry is late. See [the decision](../../decisions/log-time.md).
