@@ -100,7 +100,9 @@ put_hold:
 sell:
      atomic {
        append_entry();
+#ifndef WITHOUT_SALE_CHECK
        CHECK(no_overdue_sale, !(expiry > logTime && hasRightQuorum) || expiry > arrival);
+#endif
        goto done
      }
 read_hold:

@@ -44,7 +44,9 @@ inline replay_purge() {
 #else
   :: writePosition <= snapshot && purgePosition <= snapshot ->
 #endif
+#ifndef WITHOUT_PURGE_CHECK
      CHECK(purge_is_invisible, VISIBLE == 0);
+#endif
      CHECK(one_feed_event, feedHasRecord);
      position++; purgePosition = position; version = 0; feedHasRecord = false
   :: else
