@@ -167,7 +167,9 @@ final class HistoryOracle {
     getOrderProperty(operation)
         .check(
             position > operation.minimumPosition
-                || (repeats.contains(operation) && hasLimitPassed(operation))
+                || (repeats.contains(operation)
+                    && hasLimitPassed(operation)
+                    && requireNonNull(first).clientId.equals(operation.clientId))
                 || model.hasStateSince(
                     operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
