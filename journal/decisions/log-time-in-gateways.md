@@ -50,6 +50,8 @@ A gateway cannot check `validUntil`, because a read set has only hashes. A clien
 - **A pin that its holder's record did not name lasted its full 2 s.** I had judged that harmless. In the simulator it kept a newer record, on which another
   transaction aborted every 3.5 ms, each time with a new pin, until the table of 256 evicted those of all other holders. The gateway now ends such a pin,
   and delays by 100 ms a commit whose `validUntil` had passed at its snapshot.
+  That run, seed 45 of `fdb8ec1d`, ended with a deletion that seemed to leave an idempotency key. The product was right: the 257th pin had evicted the one that kept the expired
+  record, and the oracle did not model that limit. With only the limit added to that commit's oracle, the same schedule passes. `PinnedKeyScenarioTest` covers both.
 - **A commit went on if the purge before it failed,** so the feed lost an expiry in 8 of 3,000 seeds. It is now refused, and its client sends it again.
 
 ## Cost
