@@ -98,18 +98,30 @@ class DocumentationTest {
   /** Runs the commands that keep a cluster, on free ports. */
   @Test
   void runsReadmeCommands(@TempDir Path directory) throws Exception {
-    Files.createSymbolicLink(directory.resolve("bin"), ROOT_DIRECTORY.resolve("bin"));
-    try (var readmeCluster =
-        new ProcessCluster(directory.resolve("my-cluster"), LocalTopology.createDefault(1))) {
-      String script =
-          readCodeBlocks("README.md", "sh").stream()
-              .filter(block -> block.contains("local start"))
-              .collect(Collectors.joining())
-              .replace("local start", "local start --base-port " + readmeCluster.getBasePort());
-      var command = new ProcessBuilder("bash", "-ec", script).directory(directory.toFile());
+    String script =
+        readCodeBlocks("README.md", "sh").stream()
+            .filter(block -> block.contains("local start"))
+            .collect(Collectors.joining());
+    assertThat(runClusterScript(script, directory))
+        .containsSubsequence("Committed at", "\nfree\n", "Available:         yes", "Stopped 11");
+  }
 
-      assertThat(CommandResult.runProcess(command).assertSuccess())
-          .containsSubsequence("Committed at", "\nfree\n", "Available:         yes", "Stopped 11");
+  @Test
+  void runsTutorial(@TempDir Path directory) throws Exception {
+    String page = "docs/tutorial.md";
+    Files.createSymbolicLink(directory.resolve("python"), ROOT_DIRECTORY.resolve("python"));
+    Files.writeString(directory.resolve("booking.py"), readCodeBlocks(page, "python").getFirst());
+    assertThat(runClusterScript(String.join("", readCodeBlocks(page, "sh")), directory))
+        .containsSubsequence(readCodeBlocks(page, "text").getFirst(), "Stopped 11");
+  }
+
+  private static String runClusterScript(String script, Path directory) throws Exception {
+    Files.createSymbolicLink(directory.resolve("bin"), ROOT_DIRECTORY.resolve("bin"));
+    try (var scriptCluster =
+        new ProcessCluster(directory.resolve("my-cluster"), LocalTopology.createDefault(1))) {
+      String start = "local start --base-port " + scriptCluster.getBasePort();
+      var command = new ProcessBuilder("bash", "-ec", script.replace("local start", start));
+      return CommandResult.runProcess(command.directory(directory.toFile())).assertSuccess();
     }
   }
 
