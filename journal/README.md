@@ -54,6 +54,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Reader state: an off-heap multi-version store](decisions/reader-state.md)
 - [Reconfiguration](decisions/reconfiguration.md)
 - [The log decides the outcome of a request](decisions/request-identity.md)
+- [The record that closes a key has an id of the gateway](decisions/ids-of-closures.md)
 - [Bounding the work of one request](decisions/request-isolation.md)
 - [Resetting log time after the clocks were ahead](decisions/reset-of-log-time.md)
 - [States that a restore or backup must declare](decisions/restore-and-backup-markers.md)

@@ -26,7 +26,7 @@ Keys with a lifetime stay, with one adapter (`RequestHistory`, `TrackedCall`). I
   all of them: the put, its read, and the deadline in `Validity`. Expanding in the gateway would have shifted the indexes of mismatches and of a conflict's values, and cost keyed retries a round trip.
   The price is that a refusal takes a second message, `CloseKeyRequest`, as the fence did.
 - **`CloseKeyRequest` has a client's id, and a new one in each copy.** A gateway's own ids would need slots of their own in the client table. With one id for all copies, a copy that tests the deadline
-  could get the verdict of an earlier copy's fence.
+  could get the verdict of an earlier copy's fence. That gave a wrong answer, and [was replaced](ids-of-closures.md).
 - **"Forgotten" comes only from an abort in the log.** Comparing a snapshot's log time with the deadline is wrong after a reset of log time. So a found record with another expiry time costs one append. A deadline key's own record costs none.
 - **A stored refusal has one byte of cause, not the failed conditions.** Those can be 20,000 records. Repeats get `ALREADY_REFUSED`, so that no caller indexes an empty list of them.
 - **The limit of 365 days is checked with the caller's clock.** A gateway with a stale time could otherwise refuse a repeat whose first call had applied.

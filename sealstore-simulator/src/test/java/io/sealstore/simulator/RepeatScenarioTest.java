@@ -24,7 +24,6 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
-import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Transmission;
 import java.time.Duration;
@@ -180,15 +179,15 @@ class RepeatScenarioTest {
   @Test
   void appendsOnlyFenceAndCancellationForFailedConditionWithId() {
     String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
-    Set<TransactionId> appendedIds = new HashSet<>();
+    Set<Object> appends = new HashSet<>();
     cluster
         .getNetwork()
         .observeSends(sent -> {
           if (sent.message() instanceof CommitRequest request
               && request.transaction().counterUpdates().isEmpty()) {
-            appendedIds.add(request.transaction().id());
+            appends.add(request.transaction().id());
           } else if (sent.message() instanceof CloseKeyRequest request) {
-            appendedIds.add(request.id());
+            appends.add(request);
           }
         });
     List<Precondition> preconditions = List.of(Precondition.ofPresence(SEAT));
@@ -197,7 +196,7 @@ class RepeatScenarioTest {
             OPTIONS, transactionId, preconditions, RepeatScenarioTest::addSale);
 
     assertThat(awaitFailure(commit)).hasMessageContaining("CONDITION_FAILED");
-    assertThat(appendedIds).hasSize(2);
+    assertThat(appends).hasSize(2);
     putSeat();
     assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("CANCELLED");
   }

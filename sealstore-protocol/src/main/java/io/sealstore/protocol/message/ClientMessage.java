@@ -24,7 +24,6 @@ import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TableRow;
-import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -179,12 +178,10 @@ public sealed interface ClientMessage extends Message {
    * Returns the outcome that is stored for {@code key}, or else aborts every commit that has read
    * the key as unused (rule 9).
    *
-   * @param id that of the record which the gateway may append. Each copy has a new one.
    * @param refusal the value to store as the key's outcome, or empty for a fence
    */
   @WireId(32)
-  record CloseKeyRequest(
-      long requestId, Priority priority, TransactionId id, RequestKey key, byte[] refusal)
+  record CloseKeyRequest(long requestId, Priority priority, RequestKey key, byte[] refusal)
       implements ClientMessage {
     public CloseKeyRequest {
       Limits.checkLimit("refusalBytes", refusal.length, Limits.MAX_VALUE_BYTES);

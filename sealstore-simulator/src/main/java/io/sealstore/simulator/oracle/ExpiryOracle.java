@@ -78,7 +78,11 @@ public final class ExpiryOracle {
   }
 
   void observeTransaction(TransactionId id) {
-    sendTimes.putIfAbsent(id, simulation.getWallClockMillis());
+    observeTransaction(id, simulation.getWallClockMillis());
+  }
+
+  void observeTransaction(TransactionId id, long sendMillis) {
+    sendTimes.putIfAbsent(id, sendMillis);
   }
 
   /** Must precede the records of {@code batch}, the first of which is at {@code position}. */

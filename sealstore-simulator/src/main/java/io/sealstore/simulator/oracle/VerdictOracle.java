@@ -12,10 +12,8 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
-import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
@@ -56,7 +54,7 @@ public final class VerdictOracle {
   private final LoggedWrites loggedWrites = new LoggedWrites();
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
   private final Map<TransactionId, CommitRequest> requests = new HashMap<>();
-  private final Map<TransactionId, CloseKeyRequest> closures = new HashMap<>();
+  private final ClosureOracle closures;
   private final Map<TransactionId, Outcome> firstOutcomes = new HashMap<>();
   private final Map<TransactionId, Outcome> singleUseOutcomes = new HashMap<>();
   private final Set<TransactionId> forgottenIds = new HashSet<>();
@@ -74,6 +72,7 @@ public final class VerdictOracle {
   public VerdictOracle(Simulation simulation, ReplayFormat format, int tolerance) {
     this.clocks = new ClockOracle(simulation, tolerance);
     this.expiries = new ExpiryOracle(simulation, clocks, model, loggedWrites);
+    this.closures = new ClosureOracle(simulation, loggedWrites);
     this.retention = new RetentionOracle(format);
     commitListeners.add(retention::applyCommit);
     this.format = format;
@@ -126,30 +125,17 @@ public final class VerdictOracle {
   }
 
   void observeClosure(CloseKeyRequest request) {
-    closures.put(request.id(), request);
-    expiries.observeTransaction(request.id());
+    closures.observeClosure(request);
   }
 
-  /** A gateway that closes a key reads and writes its record, or only tests its deadline. */
-  private @Nullable CommitRequest findRequest(RecordView record) {
-    CloseKeyRequest closure = closures.get(record.getId());
-    if (closure == null) {
-      return requests.get(record.getId());
+  private @Nullable CommitRequest findRequest(RecordView record, long position) {
+    CommitRequest request = requests.get(record.getId());
+    ClosureOracle.Match match = request == null ? closures.findMatch(record, position) : null;
+    if (match == null) {
+      return request;
     }
-    Mutation write =
-        record.getReadStart() < record.getReadEnd()
-            ? closure.createMutation()
-            : Mutation.ofDelete(IdempotencyRecord.ABSENT_KEY);
-    var transaction =
-        new TransactionRecord(
-            closure.id(),
-            record.getOriginPosition(),
-            record.getSnapshot(),
-            closure.key().addDeadline(ReadSet.EMPTY),
-            List.of(write),
-            List.of());
-    return new CommitRequest(
-        0, closure.priority(), /* isResubmission= */ false, transaction, List.of());
+    expiries.observeTransaction(record.getId(), match.sendMillis());
+    return match.request();
   }
 
   public void applyDecision(LogOracle.Decision decision) {
@@ -230,7 +216,7 @@ public final class VerdictOracle {
   }
 
   private void checkFirstVerdict(RecordView record, long position, Outcome outcome) {
-    CommitRequest request = findRequest(record);
+    CommitRequest request = findRequest(record, position);
     List<CounterUpdate> updates =
         request == null ? List.of() : request.transaction().counterUpdates();
     Verdict expected = computeVerdict(record, updates, position);
@@ -255,7 +241,9 @@ public final class VerdictOracle {
       applyCommit(addInternalWrites(request.transaction(), position), position);
     } else if (!record.isPin()) {
       SERIALIZABILITY.check(
-          loggedWrites.hasOnlyInternalWrites(position) && !record.hasCounterUpdates(),
+          record.isPurge()
+              && loggedWrites.hasOnlyInternalWrites(position)
+              && !record.hasCounterUpdates(),
           "no client has sent %s",
           record.getId());
       var empty = TransactionRecord.ofCancellation(record.getId(), record.getSnapshot());

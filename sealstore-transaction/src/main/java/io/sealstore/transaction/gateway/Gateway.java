@@ -25,6 +25,9 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionIdPool;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.gateway.admission.AdmissionControl;
 import io.sealstore.transaction.gateway.admission.ClientCall;
 import io.sealstore.transaction.gateway.admission.ClientCall.Kind;
@@ -46,6 +49,7 @@ import io.sealstore.transaction.gateway.request.KeyCloser;
 import io.sealstore.transaction.gateway.request.RequestContext;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,10 +73,12 @@ public final class Gateway {
   private final CommitBatcher batcher;
   private final Purger purger;
   private final ConditionChecker conditionChecker;
+  private final TransactionIdPool ownIds;
 
   public Gateway(NodeContext context, GatewaySettings settings) {
     this.environment = context.environment();
     this.health = context.health();
+    this.ownIds = new TransactionIdPool(environment.getRandom());
     this.diskPressure = new DiskPressureTracker(environment);
     this.diskFullRefusalCount =
         environment
@@ -350,12 +356,24 @@ public final class Gateway {
     }
 
     @Override
-    public void runCommit(CommitRequest request, Consumer<ClientMessage> onReply) {
+    public void appendRecord(
+        Function<TransactionId, TransactionRecord> recordFactory,
+        boolean isResubmission,
+        Consumer<ClientMessage> onReply) {
+      TransactionId id = ownIds.acquireId();
+      var request =
+          new CommitRequest(
+              call.requestId(), priority, isResubmission, recordFactory.apply(id), List.of());
+      ClientCall step =
+          call.createStep(reply -> {
+            ownIds.releaseId(id);
+            onReply.accept(reply);
+          });
       Refusal refusal = checkCapacity(request);
       if (refusal == null) {
-        Gateway.this.runCommit(call.createStep(onReply), request);
+        batcher.addCommit(step, request);
       } else {
-        onReply.accept(refusal);
+        step.sendReply(refusal);
       }
     }
 

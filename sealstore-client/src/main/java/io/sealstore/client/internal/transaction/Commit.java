@@ -365,7 +365,7 @@ final class Commit extends Request {
       logId = session.environment.getLogId();
     }
     TransactionId id =
-        fixedId != null ? fixedId.cancellation().id() : session.acquireTransactionId();
+        fixedId != null ? fixedId.cancellation().id() : session.transactionIds.acquireId();
     try {
       record =
           new TransactionRecord(
@@ -399,7 +399,7 @@ final class Commit extends Request {
 
   private void releaseSlot(TransactionId id) {
     if (fixedId == null) {
-      session.releaseSlot(id.slot());
+      session.transactionIds.releaseId(id);
     }
   }
 

@@ -10,7 +10,6 @@ import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.RequestKey;
-import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Validity;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,6 @@ final class KeyClosure extends Request {
   private final byte[] refusal;
   private final Consumer<CloseKeyReply> onDecision;
   private final Consumer<NotAppliedException> onFailure;
-  private @Nullable TransactionId id;
 
   /** The decision, while the fence without a limit is being sent. */
   private @Nullable CloseKeyReply forgottenReply;
@@ -50,18 +48,16 @@ final class KeyClosure extends Request {
     this.onFailure = onFailure;
   }
 
-  /** Each copy can append a different record, so none may get the verdict of another. */
   @Override
   protected ClientMessage createMessage(long requestId) {
-    releaseSlot();
-    id = session.acquireTransactionId();
+
     if (forgottenReply == null) {
-      return new CloseKeyRequest(requestId, priority, id, key, refusal);
+      return new CloseKeyRequest(requestId, priority, key, refusal);
     }
     var unlimitedKey =
         new RequestKey(
             key.name(), key.lifetimeMillis(), Validity.NEVER, /* firstCallPosition= */ 0);
-    return new CloseKeyRequest(requestId, priority, id, unlimitedKey, new byte[0]);
+    return new CloseKeyRequest(requestId, priority, unlimitedKey, new byte[0]);
   }
 
   /** The restore may bring the key's outcome. */
@@ -73,7 +69,7 @@ final class KeyClosure extends Request {
   @Override
   protected void handleReply(ClientMessage message) {
     var reply = (CloseKeyReply) message;
-    releaseSlot();
+
     if (reply.status() == Status.UNDECIDED) {
       session.dispatcher.resendAfterBackoff(this);
     } else if (reply.status() == Status.FORGOTTEN && key.hasLifetime()) {
@@ -87,14 +83,7 @@ final class KeyClosure extends Request {
 
   @Override
   protected void handleFailure(Reason reason, String detail) {
-    releaseSlot();
-    onFailure.accept(new NotAppliedException(reason, null, detail));
-  }
 
-  private void releaseSlot() {
-    if (id != null) {
-      session.releaseSlot(id.slot());
-      id = null;
-    }
+    onFailure.accept(new NotAppliedException(reason, null, detail));
   }
 }

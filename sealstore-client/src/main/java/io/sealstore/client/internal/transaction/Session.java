@@ -7,9 +7,7 @@ import io.sealstore.client.internal.request.Requester;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.transaction.TransactionId;
-import java.util.Arrays;
-import java.util.random.RandomGenerator;
+import io.sealstore.protocol.transaction.TransactionIdPool;
 
 /**
  * One client: its id and slots (rule 9) and its read-your-writes position (rule 10). Only the
@@ -27,8 +25,6 @@ abstract class Session extends Requester {
       RequestHistories histories,
       TransactionCounters counters) {}
 
-  private static final int[] NO_SLOTS = {};
-
   final Environment environment;
   final RequestDispatcher dispatcher;
   final RecentPosition recentPosition;
@@ -42,11 +38,7 @@ abstract class Session extends Requester {
   /** The key or partition that the last holder had lost, until the next conflict on it; or 0. */
   private long reservedCauseHash;
 
-  private long clientId;
-  private long lastSequence;
-  private int slotCount;
-  private int[] freeSlots = NO_SLOTS;
-  private int freeSlotCount;
+  final TransactionIdPool transactionIds;
   private long knownPosition;
 
   /** The log of {@link #knownPosition} and {@link #lastCommit}. */
@@ -58,6 +50,7 @@ abstract class Session extends Requester {
   Session(RequestChannel channel, SharedState shared) {
     super(channel.getConnection(), channel.getThrottle());
     this.environment = shared.environment();
+    this.transactionIds = new TransactionIdPool(environment.getRandom());
     this.dispatcher = shared.dispatcher();
     this.recentPosition = shared.recentPosition();
     this.histories = shared.histories();
@@ -87,25 +80,6 @@ abstract class Session extends Requester {
       knownPosition = 0;
       lastCommit.forgetCommit();
     }
-  }
-
-  /** Returns a new id in a slot that has no other attempt in flight. */
-  TransactionId acquireTransactionId() {
-    if (slotCount == 0) {
-      // Replay hashes client id and slot. After a collision, random sequences are still distinct.
-      RandomGenerator random = environment.getRandom();
-      clientId = random.nextLong();
-      lastSequence = random.nextLong(Long.MAX_VALUE / 2);
-    }
-    int slot = freeSlotCount > 0 ? freeSlots[--freeSlotCount] : slotCount++;
-    return new TransactionId(clientId, slot, ++lastSequence);
-  }
-
-  void releaseSlot(int slot) {
-    if (freeSlotCount == freeSlots.length) {
-      freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount + 2);
-    }
-    freeSlots[freeSlotCount++] = slot;
   }
 
   @Override

@@ -6,22 +6,23 @@ import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply.Status;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Runs one {@link CloseKeyRequest} (rule 9). It reads the key's record after a barrier, and if that
- * is absent appends the refusal or the fence. It appends at most one record, because only the
- * client can choose a further id.
+ * is absent appends the refusal or the fence. That record has an id of the gateway, because the
+ * client may have reused any slot of its own by then.
  */
 public final class KeyCloser {
   private static final SnapshotSelector FRESH =
@@ -78,15 +79,16 @@ public final class KeyCloser {
   private void appendWrite(long snapshot, ReadSet reads, Mutation write) {
     ReadSet limitedReads = request.key().addDeadline(reads);
     appendRecord(
-        new TransactionRecord(
-            request.id(), snapshot, snapshot, limitedReads, List.of(write), List.of()),
+        id ->
+            new TransactionRecord(id, snapshot, snapshot, limitedReads, List.of(write), List.of()),
         /* isResubmission= */ false);
   }
 
-  private void appendRecord(TransactionRecord record, boolean isResubmission) {
-    context.runCommit(
-        new CommitRequest(
-            request.requestId(), request.priority(), isResubmission, record, List.of()),
+  private void appendRecord(
+      Function<TransactionId, TransactionRecord> recordFactory, boolean isResubmission) {
+    context.appendRecord(
+        recordFactory,
+        isResubmission,
         message -> {
           if (!(message instanceof CommitReply reply)) {
             context.sendReply(message);
@@ -94,7 +96,7 @@ public final class KeyCloser {
             handleVerdict(reply.outcome());
           } else if (!isResubmission && isWriteConflict(reply.outcome())) {
             // The filter also knows writes that never commit, and passes a resubmission.
-            appendRecord(record, /* isResubmission= */ true);
+            appendRecord(recordFactory, /* isResubmission= */ true);
           } else {
             sendStatus(Status.UNDECIDED, 0);
           }

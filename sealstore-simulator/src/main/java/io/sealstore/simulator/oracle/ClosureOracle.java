@@ -1,0 +1,71 @@
+package io.sealstore.simulator.oracle;
+
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.transaction.format.RecordView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the request for which a gateway has committed a record under an id of its own (rule 9). */
+final class ClosureOracle {
+  /** The commit that a client has asked for at {@code sendMillis}. */
+  record Match(CommitRequest request, long sendMillis) {}
+
+  private record Closure(CloseKeyRequest request, long sendMillis) {}
+
+  private final Simulation simulation;
+  private final LoggedWrites loggedWrites;
+  private final List<Closure> closures = new ArrayList<>();
+
+  ClosureOracle(Simulation simulation, LoggedWrites loggedWrites) {
+    this.simulation = simulation;
+    this.loggedWrites = loggedWrites;
+  }
+
+  void observeClosure(CloseKeyRequest request) {
+    closures.add(new Closure(request, simulation.getWallClockMillis()));
+  }
+
+  /** A gateway that closes a key reads and writes its record, or only tests its deadline. */
+  @Nullable Match findMatch(RecordView record, long position) {
+    List<Mutation> writes = loggedWrites.listInternalWrites(position);
+    if (writes.size() != 1 || !loggedWrites.hasOnlyInternalWrites(position)) {
+      return null;
+    }
+    for (Closure closure : closures) {
+      ReadSet reads = closure.request.key().addDeadline(ReadSet.EMPTY);
+      Mutation write =
+          record.hasKeyReads()
+              ? closure.request.createMutation()
+              : Mutation.ofDelete(IdempotencyRecord.ABSENT_KEY);
+      if (reads.validity().equals(record.getValidity()) && isLogged(write, writes.getFirst())) {
+        var transaction =
+            new TransactionRecord(
+                record.getId(),
+                record.getOriginPosition(),
+                record.getSnapshot(),
+                reads,
+                List.of(write),
+                List.of());
+        return new Match(
+            new CommitRequest(
+                0, closure.request.priority(), /* isResubmission= */ false, transaction, List.of()),
+            closure.sendMillis);
+      }
+    }
+    return null;
+  }
+
+  private static boolean isLogged(Mutation expected, Mutation logged) {
+    return expected.key().equals(logged.key())
+        && (expected.kind() == Mutation.Kind.DELETE) == (logged.kind() == Mutation.Kind.DELETE)
+        && Arrays.equals(expected.value(), logged.value());
+  }
+}
