@@ -1,6 +1,7 @@
 /*
  * Rule 13: resets of log time and restores, under arbitrary clocks. The workload is one hold with
- * two buyers or, WITH_DEADLINE, three calls of one request. A generation is the part of the log
+ * two buyers; WITH_DEADLINE, three calls of one request; WITH_LIFETIME, calls of different clients
+ * with one key; or WITH_TIME_TO_LIVE, the stamp of one put. A generation is the part of the log
  * between two resets, and stands for the positions in it.
  */
 #include "promises.pml"
@@ -8,7 +9,7 @@
 #define MAX_RESET_COUNT 2
 #define DEADLINE 2
 
-hidden byte absence_is_final, reset_lasts, applies_once, forgotten_is_final;
+hidden byte absence_is_final, reset_lasts, applies_once, forgotten_is_final, base_is_current;
 
 byte logTime, generation;
 byte reachedTime[MAX_RESET_COUNT + 1]; /* the highest time before a reset, from a generation on */
@@ -17,6 +18,7 @@ bool isDeadlineSeen, isDeadlineClosed;
 
 /* Used only by the properties. */
 byte absentVersion, highestCurrentStamp;
+bool hasLifetimeEnded;
 bool isApplied, isForgotten;
 
 #define HAS_REACHED(since, time) ((time) <= logTime || (time) <= reachedTime[since])
@@ -44,6 +46,9 @@ active proctype ticks() {
 #endif
        :: else
        fi;
+#ifdef WITH_LIFETIME
+       hasLifetimeEnded = hasLifetimeEnded || DEADLINE <= logTime;
+#endif
        CHECK(reset_lasts, logTime == highestCurrentStamp);
        stamp = 0; roundGeneration = 0
      }
@@ -55,7 +60,11 @@ active proctype operator() {
   do
   :: atomic {
        generation < MAX_RESET_COUNT && logTime > 0 ->
-       select(previousTime : logTime .. END); /* --expire-within */
+#if defined(WITH_LIFETIME) && !defined(MUTANT_RULE_13_RESET_ENDS_KEYS)
+       previousTime = logTime; /* --expire-within does not apply to keys. A deadline is safe either way. */
+#else
+       select(previousTime : logTime .. END);
+#endif
        index = logTime - 1;
        select(stamp : 0 .. index);
 #ifndef MUTANT_RULE_13_RESET_FORGETS_TIME
@@ -109,6 +118,50 @@ end:
        isDeadlineSeen = true;
 #endif
        isApplied = true; version++; expiry = DEADLINE; writeGeneration = generation
+    :: else
+    fi
+  }
+}
+#elif defined(WITH_LIFETIME)
+active [2] proctype call() {
+  byte readVersion;
+end:
+  atomic { !IS_PRESENT -> readVersion = version }
+  d_step {
+    if
+    :: readVersion == version ->
+       CHECK(applies_once, !isApplied || hasLifetimeEnded);
+       isApplied = true; version++; expiry = DEADLINE; writeGeneration = generation
+    :: else
+    fi
+  }
+}
+#elif defined(WITH_TIME_TO_LIVE)
+/* The gateway's cached log time and its round can each precede a reset. */
+active proctype holder() {
+  byte cachedTime, cacheGeneration, upper, roundGeneration, base, stampGeneration;
+  d_step { cachedTime = logTime; cacheGeneration = generation }
+  atomic { select(upper : 0 .. END); roundGeneration = generation }
+  d_step {
+    base = (cachedTime > upper -> cachedTime : upper);
+#ifdef MUTANT_RULE_13_STAMP_IGNORES_CACHE
+    stampGeneration = roundGeneration
+#else
+    stampGeneration = (cachedTime > upper -> cacheGeneration : roundGeneration)
+#endif
+  }
+#ifdef MUTANT_RULE_13_MERGE_KEEPS_NEWER_OFFSET
+  if :: stampGeneration = generation :: skip fi; /* The other part has a later round. */
+#endif
+  d_step {
+    if
+#ifdef MUTANT_RULE_13_OBSOLETE_TIME_TO_LIVE_COMMITS
+    :: true ->
+#else
+    :: stampGeneration == generation ->
+#endif
+       CHECK(base_is_current, base <= logTime || (base == upper && roundGeneration == generation));
+       REACH(WITNESS_NEW_HOLD, base < reachedTime[0])
     :: else
     fi
   }

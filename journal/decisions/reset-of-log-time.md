@@ -43,7 +43,30 @@ A merged entry keeps only its highest stamp, so replay also aborts the time-depe
 ## Records written while time was ahead
 
 Their expiry times are a year ahead as well, so their seats would stay held. Replay cannot tell them from records that are meant to last, and shifting all of them is the offset's early expiry again.
-The operator knows how long a hold lasts, so `--expire-within` is required: either default would surprise someone. It first advances the old log time by that much.
+The operator knows how long a hold lasts, so `--expire-within` is required: either default would surprise someone.
+
+### Two wrong answers under load
+
+A test on real processes, with writers running through the reset, found two bugs that the model and the oracle had shared with the code.
+
+**The option ended idempotency keys.** The first version advanced the old log time by `--expire-within`, which needed no new rule. But after a jump of 30 s, a reset with 600 s ended a key that had 5 minutes left, and another client's repeat paid again.
+It also closed every deadline of the next 10 minutes. The model had only calls that carry a limit.
+
+| Option | Result |
+|---|---|
+| Remove the option | Neither bug, and the least code. But seats that were held while time was ahead stay held for the year. |
+| Delete those records from the command, by table scans | The feed would show deletes, not expiries, and a delayed put escapes the scan. |
+| Shift the expiry times of the records written while time was ahead | Exact, but an expiry time would change after its write, in the store, the feed and every `validUntil`. |
+| **Keep two times per reset, and apply the later one only to user tables** | Chosen. A key that lasts too long is harmless. The key is compared only for an expiry time between the two. |
+
+**Holds of 1 s lasted a year:** 6 in each of three resets. A time to live counts from the highest of three times: the latest round, the last periodic round, and the gateway's cached log time.
+The stamp named only the first one's offset, and an obsolete stamp did not abort a blind put. Now it names the oldest source, and such a put aborts and is retried.
+A wrong guess was that the cache is the only stale source: the periodic round is one too, and a merged entry kept the offset of its highest stamp, which hid an obsolete part.
+
+Adding the time to live to log time in replay would remove the cache, but not the abort, because a round's upper bound can be obsolete too. Aborting all records of an obsolete entry would need no mark on the record,
+but would let a plain blind write conflict. The mark costs one byte.
+
+A time to live counts from `upper`, which is some milliseconds ahead of log time. So the command adds 1 s to the option, or the last holds before the correction would outlast a reset with their exact duration.
 
 ## Detection
 
@@ -52,5 +75,5 @@ A periodic barrier on each reader was the alternative; it would have seen only o
 
 ## Evidence
 
-`time_reset_model.pml` passes with 1.5 million states for holds, and 0.1 million for each kind of key. Its 9 mutants each violate a property, and two witnesses show that new holds and keys commit below the old log time.
+`time_reset_model.pml` passes with 1.5 million states for holds, and 0.1 million for each kind of key. Its 13 mutants each violate a property, and three witnesses show that new holds and keys commit below the old log time.
 `ResetTimeTest` moves the clock of running processes a year ahead and back, and checks the reset, a restart from a checkpoint, and restores of backups from before and after it.

@@ -27,7 +27,7 @@ final class ResetTimeCommand implements Callable<Integer> {
       required = true,
       paramLabel = "SECONDS",
       description =
-          "Records that were written while log time was ahead have expiry times that are as far ahead. Expire now all that have at most this time left, such as that of a hold. 0 keeps them.")
+          "Records that were written while log time was ahead have expiry times that are as far ahead. Expire now all that have at most this time left, such as that of a hold, except idempotency keys. 0 keeps them.")
   int expireWithinSeconds;
 
   @Option(

@@ -3,6 +3,7 @@ package io.sealstore.protocol.transaction;
 import io.sealstore.Key;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * The time at one position of the log, which decides what has expired there (rule 13).
@@ -15,19 +16,40 @@ public record LogTime(long millis, List<Reset> resets, List<Pin> pins) {
   /** The time of a log without a stamp. */
   public static final LogTime ZERO = new LogTime(0, List.of(), List.of());
 
-  /** Log time was {@code previousMillis} when an operator lowered it at {@code position}. */
-  public record Reset(long position, long previousMillis) {}
+  /**
+   * Log time was {@code previousMillis} when an operator lowered it at {@code position}.
+   *
+   * @param expiredMillis the reset also ends the records that expire by this time, except those of
+   *     system tables: without its record, a request could commit again
+   */
+  public record Reset(long position, long previousMillis, long expiredMillis) {}
 
   /** Returns whether log time was at least {@code timeMillis} at or after {@code sincePosition}. */
   public boolean hasReached(long sincePosition, long timeMillis) {
-    return timeMillis <= millis || hasReachedBeforeReset(sincePosition, timeMillis);
+    return timeMillis <= millis
+        || timeMillis <= findHighestMillis(sincePosition, Reset::previousMillis);
+  }
+
+  /**
+   * Returns whether a record of {@code snapshot} that expires at {@code expiryMillis} may be gone.
+   */
+  public boolean mayHaveExpired(long snapshot, long expiryMillis) {
+    return expiryMillis <= millis
+        || expiryMillis <= findHighestMillis(snapshot, Reset::expiredMillis);
   }
 
   /** Returns whether the record of {@code key} that was written at {@code version} is absent. */
   public boolean isExpired(long version, long expiryMillis, Supplier<Key> key) {
     return expiryMillis != Mutation.NO_EXPIRY
-        && (hasReachedBeforeReset(version, expiryMillis)
+        && (isEndedByReset(version, expiryMillis, key)
             || (expiryMillis <= millis && (pins.isEmpty() || !isPinned(key.get(), expiryMillis))));
+  }
+
+  /** Returns whether the record had expired by a reset after its write at {@code version}. */
+  public boolean isEndedByReset(long version, long expiryMillis, Supplier<Key> key) {
+    return expiryMillis <= findHighestMillis(version, Reset::expiredMillis)
+        && (expiryMillis <= findHighestMillis(version, Reset::previousMillis)
+            || !Key.isInSystemTable(key.get().getEncoded(), 0));
   }
 
   /** Returns whether a present record stays present for as long as the pin {@code pinId} lasts. */
@@ -58,14 +80,13 @@ public record LogTime(long millis, List<Reset> resets, List<Pin> pins) {
     return pins.stream().anyMatch(pin -> pin.keepsRecord(key, expiryMillis));
   }
 
-  private boolean hasReachedBeforeReset(long sincePosition, long timeMillis) {
+  private long findHighestMillis(long sincePosition, ToLongFunction<Reset> field) {
+    long highestMillis = Long.MIN_VALUE;
     for (int index = resets.size() - 1;
         index >= 0 && resets.get(index).position() > sincePosition;
         index--) {
-      if (timeMillis <= resets.get(index).previousMillis()) {
-        return true;
-      }
+      highestMillis = Math.max(highestMillis, field.applyAsLong(resets.get(index)));
     }
-    return false;
+    return highestMillis;
   }
 }

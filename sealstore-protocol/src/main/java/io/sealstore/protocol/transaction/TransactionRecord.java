@@ -82,9 +82,19 @@ public record TransactionRecord(
     return false;
   }
 
-  /** Returns whether log time can change the verdict. */
+  /** Returns whether the reads or a deadline limit the log time of the commit. */
   public boolean dependsOnTime() {
     return reads.validity().isLimited();
+  }
+
+  /** Returns whether an expiry time counts from the stamp of the record's batch. */
+  public boolean hasTimeToLive() {
+    for (int index = 0; index < mutations.size(); index++) {
+      if (mutations.get(index).kind() == Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the size that {@link Limits#MAX_RECORD_BYTES} limits. */

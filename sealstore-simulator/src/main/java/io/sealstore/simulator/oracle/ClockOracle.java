@@ -15,6 +15,9 @@ public final class ClockOracle {
   /** A gateway extends a commit time with its own clock for at most this long. */
   private static final long MAX_COMMIT_TIME_EXTENSION_MILLIS = 1000;
 
+  /** A gateway extends the upper bound of a round for at most this long. */
+  private static final long MAX_UPPER_EXTENSION_MILLIS = 10_000;
+
   private record Round(String requesterId, long requestId) {}
 
   private final Simulation simulation;
@@ -22,6 +25,7 @@ public final class ClockOracle {
   private final Map<Round, Map<String, Long>> errorsByRound = new HashMap<>();
   private long maxLeadMillis;
   private long maxLeadSinceResetMillis;
+  private long maxErrorSinceResetMillis;
   private long maxLagMillis;
   private long lastWrongReadingMillis;
 
@@ -36,6 +40,7 @@ public final class ClockOracle {
     if (errorMillis == 0) {
       return;
     }
+    maxErrorSinceResetMillis = Math.max(maxErrorSinceResetMillis, errorMillis);
     lastWrongReadingMillis = simulation.getWallClockMillis();
     simulation.countPath("oracle_wrong_clock_readings", 1);
     Map<String, Long> errors =
@@ -63,6 +68,12 @@ public final class ClockOracle {
   /** No reading from before a reset of log time may advance it again. */
   void observeReset() {
     maxLeadSinceResetMillis = 0;
+    maxErrorSinceResetMillis = 0;
+  }
+
+  /** Returns the latest time from which a round since the last reset lets a time to live count. */
+  long getMaxUpperMillis() {
+    return simulation.getWallClockMillis() + maxErrorSinceResetMillis + MAX_UPPER_EXTENSION_MILLIS;
   }
 
   void checkLogTime(long timeMillis) {

@@ -99,7 +99,7 @@ public final class ExpiryOracle {
       expireRecords(position);
     } else if (batch.getKind() == EntryKind.TIME_RESET && stamp.passedMillis() < time.getMillis()) {
       time.beginReset(batch.getExpireWithinMillis(), position);
-      expireRecords(position);
+      model.expireRecords(position, time.getMillis() + batch.getExpireWithinMillis());
       time.finishReset(stamp.passedMillis(), position);
       clocks.observeReset();
       simulation.countPath("oracle_time_resets", 1);
@@ -122,7 +122,8 @@ public final class ExpiryOracle {
   /** Checks an abort by time, and that a commit has no cause for one. */
   void checkValidity(RecordView record, Outcome outcome) {
     Validity validity = record.getValidity();
-    boolean hasExpired = validity.validUntilMillis() <= time.getHighestMillis(record.getSnapshot());
+    boolean hasExpired =
+        validity.validUntilMillis() <= time.getHighestExpiredMillis(record.getSnapshot());
     boolean lacksPin =
         validity.pinId() != Validity.NO_PIN
             && !time.hasPinSince(validity.pinId(), record.getSnapshot());
@@ -132,7 +133,7 @@ public final class ExpiryOracle {
         (!outcome.isExpired()
                 || hasExpired
                 || lacksPin
-                || (isStampObsolete && validity.isLimited()))
+                || (isStampObsolete && record.hasValidity()))
             && (!outcome.isPastDeadline() || mayBePastDeadline),
         "%s has %s at logTimeMillis=%s",
         validity,
@@ -190,7 +191,9 @@ public final class ExpiryOracle {
       EXPIRY.check(
           switch (mutation.kind()) {
             case PUT_WITH_TIME_TO_LIVE ->
-                actual >= sendMillis - clocks.getMaxLagMillis() + mutation.millis();
+                actual >= sendMillis - clocks.getMaxLagMillis() + mutation.millis()
+                    && actual - mutation.millis()
+                        <= Math.max(time.getMillis(), clocks.getMaxUpperMillis());
             case PUT_WITH_EXPIRY_TIME -> actual == mutation.millis();
             case PUT, DELETE -> actual == Mutation.NO_EXPIRY;
             case EXPIRE -> false; // Only a gateway may purge.

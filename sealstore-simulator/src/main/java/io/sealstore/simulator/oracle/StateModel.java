@@ -175,8 +175,16 @@ public final class StateModel {
 
   /** Removes the records whose expiry time log time has reached, and returns their number. */
   int expireRecords(long position) {
+    return expireRecords(position, time.getMillis());
+  }
+
+  /** Also removes the records of user tables that expire by {@code userMillis}. */
+  int expireRecords(long position, long userMillis) {
     List<ExpiringRecord> expiredRecords =
-        selectRecordsExpiringBy(time.getMillis())
+        selectRecordsExpiringBy(userMillis)
+            .filter(record ->
+                record.expiryMillis() <= time.getMillis()
+                    || !Key.isInSystemTable(record.key().getEncoded(), 0))
             .filter(record -> !time.isPinned(record.key(), record.expiryMillis()))
             .toList();
     expiredRecords.forEach(record -> expireRecord(record, position));

@@ -25,6 +25,7 @@ public final class TimeModel {
       new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
   private final SequencedMap<Long, Pin> pinsById = new LinkedHashMap<>();
   private final NavigableMap<Long, Long> millisBeforeResets = new TreeMap<>();
+  private final NavigableMap<Long, Long> millisEndedByResets = new TreeMap<>();
   private long millis;
 
   /** Returns the log time at the end of the log. */
@@ -41,6 +42,11 @@ public final class TimeModel {
     return millisBeforeResets.tailMap(position, false).values().stream().reduce(millis, Math::max);
   }
 
+  /** As {@link #getHighestMillis}, but with the time by which a reset has ended records. */
+  long getHighestExpiredMillis(long position) {
+    return millisEndedByResets.tailMap(position, false).values().stream().reduce(millis, Math::max);
+  }
+
   /** Returns the position of the last reset, or 0. */
   public long getResetPosition() {
     return millisBeforeResets.isEmpty() ? 0 : millisBeforeResets.lastKey();
@@ -54,9 +60,9 @@ public final class TimeModel {
     }
   }
 
-  /** A reset first ends all pins, and advances the time by {@code expireWithinMillis}. */
+  /** A reset first ends all pins. */
   void beginReset(long expireWithinMillis, long position) {
-    millis += expireWithinMillis;
+    millisEndedByResets.put(position, millis + expireWithinMillis);
     millisBeforeResets.put(position, millis);
     pinsById.clear();
   }

@@ -16,6 +16,9 @@ import java.util.function.LongFunction;
 
 /** Changes log time through any serving reader (rule 13). Both requests can be repeated safely. */
 public final class LogTimeAdmin {
+  /** A time to live counts from the upper bound of a round, which is ahead of log time. */
+  private static final Duration BASE_LEAD = Duration.ofSeconds(1);
+
   private final ClusterAdmin admin;
   private final Duration timeout;
 
@@ -26,8 +29,8 @@ public final class LogTimeAdmin {
 
   /** Lowers log time to that of the clocks, and changes nothing unless it is ahead of them. */
   public ResetTimeReply resetTime(Duration expireWithin) throws IOException, InterruptedException {
-    return sendToReader(
-        id -> new ResetTimeRequest(id, expireWithin.toMillis()), ResetTimeReply.class);
+    long expireWithinMillis = expireWithin.isZero() ? 0 : expireWithin.plus(BASE_LEAD).toMillis();
+    return sendToReader(id -> new ResetTimeRequest(id, expireWithinMillis), ResetTimeReply.class);
   }
 
   /** Continues the log time of a backup. The fence of its restore must be set. */

@@ -105,7 +105,7 @@ public final class BatchEntry {
         .array();
   }
 
-  /** Records that expire within {@code expireWithinMillis} of the old log time expire at once. */
+  /** Ends the records of user tables that have at most {@code expireWithinMillis} left. */
   public static byte[] encodeTimeReset(BarrierTime time, long expireWithinMillis) {
     var stamp = new BatchStamp(time.passedMillis(), 0, /* isMemoryFull= */ false, time);
     return writeHeader(EntryKind.TIME_RESET, stamp, List.of(), encodeNoRecords(), 0)

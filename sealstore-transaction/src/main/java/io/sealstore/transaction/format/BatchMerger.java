@@ -38,13 +38,14 @@ public final class BatchMerger implements EntryMerger {
     List<BatchOrigin> origins = new ArrayList<>(parts.size());
     int recordCount = 0;
     long timeMillis = 0;
-    BarrierTime barrierTime = BarrierTime.NONE;
+    long passedMillis = 0;
+    // The entry is obsolete if the stamp of any part is (rule 13).
+    long barrierOffset = parts.isEmpty() ? 0 : Long.MAX_VALUE;
     for (Part part : parts) {
       int passedCount = copyPassedRecords(part, section, fragments);
       timeMillis = Math.max(timeMillis, batch.getTimeMillis());
-      if (batch.getBarrierTime().passedMillis() > barrierTime.passedMillis()) {
-        barrierTime = batch.getBarrierTime();
-      }
+      passedMillis = Math.max(passedMillis, batch.getBarrierTime().passedMillis());
+      barrierOffset = Math.min(barrierOffset, batch.getBarrierTime().offset());
       BatchOrigin origin = batch.getOrigins().getFirst();
       origins.add(
           new BatchOrigin(origin.gatewayIncarnation(), origin.batchId(), recordCount, passedCount));
@@ -54,6 +55,7 @@ public final class BatchMerger implements EntryMerger {
       throw new MalformedDataException("recordCount=" + recordCount + " is too high for an entry");
     }
     section.putShort(0, (short) recordCount);
+    var barrierTime = new BarrierTime(barrierOffset, passedMillis, Long.MAX_VALUE);
     var stamp = new BatchStamp(timeMillis, 0, /* isMemoryFull= */ false, barrierTime);
     return BatchEntry.writeHeader(
             EntryKind.BATCH, stamp, origins, section.flip(), fragments.position())

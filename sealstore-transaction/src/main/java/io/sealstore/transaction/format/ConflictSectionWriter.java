@@ -34,7 +34,8 @@ import java.util.List;
  * The hashes before {@code readEnd} are read and those from {@code writeStart} on are written, so a
  * key that is both can be listed once. A run holds consecutive mutations of one partition, see
  * {@link SortKeyLists}. A purge reads its keys, and reads and writes a second hash of each, so that
- * it aborts only other purges (rule 13).
+ * it aborts only other purges (rule 13). A record with a time to live has a validity, even one
+ * without fields, so that an obsolete stamp aborts it.
  */
 final class ConflictSectionWriter {
   static final int HAS_ORIGIN_POSITION = 1;
@@ -275,7 +276,7 @@ final class ConflictSectionWriter {
   private static int getFlags(TransactionRecord record) {
     return (record.originPosition() == record.snapshot() ? 0 : HAS_ORIGIN_POSITION)
         | (record.reads().ranges().isEmpty() ? 0 : HAS_RANGES)
-        | (record.dependsOnTime() ? HAS_VALIDITY : 0)
+        | (record.dependsOnTime() || record.hasTimeToLive() ? HAS_VALIDITY : 0)
         | (hasOnlyPurges(record.mutations()) ? IS_PURGE : 0)
         | (record.counterUpdates().isEmpty() ? 0 : getCounterFlags(record.counterUpdates()));
   }

@@ -46,14 +46,15 @@ final class TimeTable {
   }
 
   /**
-   * Lowers log time to that of {@code stamp}, after advancing it by {@code expireWithinMillis}. A
-   * second copy of the entry has an obsolete stamp.
+   * Lowers log time to that of {@code stamp}, and ends the records that have at most {@code
+   * expireWithinMillis} left. A second copy of the entry has an obsolete stamp.
    */
   void applyReset(long position, BarrierTime stamp, long expireWithinMillis) {
     if (isStampObsolete || stamp.passedMillis() >= time.millis()) {
       return;
     }
-    var reset = new Reset(position, Math.max(time.millis(), time.millis() + expireWithinMillis));
+    long expiredMillis = Math.max(time.millis(), time.millis() + expireWithinMillis);
+    var reset = new Reset(position, time.millis(), expiredMillis);
     closedDeadlines.addRanges(
         seenDeadlines.exportBounds(), reset.previousMillis(), stamp.passedMillis());
     pinRows.clear();
@@ -83,7 +84,7 @@ final class TimeTable {
 
   /** Returns whether reads at {@code snapshot} may have expired. */
   boolean hasExpired(Validity validity, long snapshot) {
-    return time.hasReached(snapshot, validity.validUntilMillis())
+    return time.mayHaveExpired(snapshot, validity.validUntilMillis())
         || (validity.pinId() != Validity.NO_PIN && !hasPinSince(validity.pinId(), snapshot));
   }
 

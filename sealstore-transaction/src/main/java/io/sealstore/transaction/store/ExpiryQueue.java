@@ -71,7 +71,7 @@ final class ExpiryQueue {
     time = newTime;
     if (isReset) {
       long maxMillis =
-          time.resets().stream().mapToLong(LogTime.Reset::previousMillis).max().orElse(0);
+          time.resets().stream().mapToLong(LogTime.Reset::expiredMillis).max().orElse(0);
       lowerDueTimes(/* elementIndex= */ 0, maxMillis);
     }
   }
@@ -176,7 +176,12 @@ final class ExpiryQueue {
   }
 
   private boolean hasReachedExpiry(long record) {
-    return time.hasReached(Records.getVersion(record), Records.getExpiryMillis(record));
+    long expiryMillis = Records.getExpiryMillis(record);
+    return expiryMillis <= time.millis()
+        || time.isEndedByReset(
+            Records.getVersion(record),
+            expiryMillis,
+            () -> Key.wrapEncoded(Records.copyEncodedKey(record)));
   }
 
   private void removeElement(long elementIndex) {

@@ -44,7 +44,7 @@ public final class ReadSetCheck {
    */
   public @Nullable Outcome checkNextPage(RecordStore store, long appliedSnapshot) {
     store.prepareRead(snapshot);
-    if (store.getLogTime().hasReached(snapshot, reads.getValidUntilMillis())) {
+    if (store.getLogTime().mayHaveExpired(snapshot, reads.getValidUntilMillis())) {
       return Outcome.ofExpiry(appliedSnapshot);
     }
     SnapshotView view = store.openView(appliedSnapshot, Validity.NO_PIN);

@@ -133,7 +133,7 @@ class LogFormatTest {
         "timeImport",
         BatchEntry.encodeTimeImport(
             new TimeHistory(
-                5, List.of(new LogTime.Reset(6, 9)), new long[] {7, 10}, new long[] {7, 9})));
+                5, List.of(new LogTime.Reset(6, 9, 11)), new long[] {7, 10}, new long[] {7, 9})));
     Files.write(Path.of("target/log-format-4.txt"), lines);
 
     assertThat(lines).isEqualTo(readLines(4));

@@ -54,10 +54,10 @@ class BatchMergerTest {
   }
 
   @Test
-  void keepsHighestStamp() {
+  void keepsHighestStampAndLowestOffset() {
     var entry = new BatchEntry(BucketRange.ALL);
     List<Part> ticks =
-        LongStream.of(20, 30, 10)
+        LongStream.of(20, 30, 10, 20)
             .mapToObj(millis -> new BarrierTime(millis / 10, millis, millis))
             .map(time -> new BatchStamp(0, 0, /* isMemoryFull= */ false, time))
             .map(stamp -> new Part(BatchEntry.encodeEntry(7, 1, stamp, List.of()), new byte[0]))
@@ -67,7 +67,7 @@ class BatchMergerTest {
 
     assertThat(entry.getBarrierTime())
         .extracting(BarrierTime::offset, BarrierTime::passedMillis)
-        .containsExactly(3L, 30L);
+        .containsExactly(1L, 30L);
   }
 
   @Test

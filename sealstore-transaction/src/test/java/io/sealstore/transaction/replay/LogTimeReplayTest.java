@@ -11,6 +11,7 @@ import io.sealstore.log.client.BarrierTime;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Pin;
@@ -127,6 +128,24 @@ class LogTimeReplayTest {
     assertThat(applyRecord(1000, purchase)).matches(Outcome::isExpired);
     assertThat(getLogTime().isExpired(getSnapshot(), 5000, () -> HOLD)).isFalse();
     assertCommitted(applyRecord(1000, createOrder(readKeys(HOLD).limitValidUntil(5000))));
+  }
+
+  @Test
+  void endsNoRequestWithRecordsThatResetEnds() {
+    assertCommitted(applyRequest(30_000, 60_000));
+    long firstCallPosition = getSnapshot();
+    TransactionRecord purchase = createOrder(readKeys(HOLD).limitValidUntil(60_000));
+
+    applyEntry(encodeReset(1000, /* expireWithinMillis= */ 600_000));
+    loadCheckpoint();
+
+    assertThat(isExpired(HOLD, 60_000)).isTrue();
+    assertThat(applyRecord(1000, purchase)).matches(Outcome::isExpired);
+    assertThat(isExpired(IdempotencyRecord.createKey("paid"), 60_000)).isFalse();
+    assertThat(isExpired(IdempotencyRecord.createKey("paid"), 30_000)).isTrue();
+    assertCommitted(applyRequest(1000, 60_000));
+    assertCommitted(
+        applyRecord(1000, createOrder(ReadSet.EMPTY.withDeadline(60_000, firstCallPosition))));
   }
 
   @Test

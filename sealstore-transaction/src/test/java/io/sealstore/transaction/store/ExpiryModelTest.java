@@ -98,7 +98,7 @@ class ExpiryModelTest {
           .filter(pin -> pin.getEndMillis() <= timeMillis)
           .forEach(pin -> endPin(pin.id()));
     } else if (choice < 31) {
-      resets.add(new LogTime.Reset(position, timeMillis));
+      resets.add(new LogTime.Reset(position, timeMillis, timeMillis));
       timeMillis -= random.nextInt(3000);
       List.copyOf(pins).forEach(pin -> endPin(pin.id()));
       model.expireRecords(resets.getLast().previousMillis(), position);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.HashMap;
@@ -77,11 +78,25 @@ class ExpiryQueueTest {
     setLogTime(1000);
     position++;
     store.setLogTime(
-        position, new LogTime(100, List.of(new LogTime.Reset(position, 1000)), List.of()));
+        position, new LogTime(100, List.of(new LogTime.Reset(position, 1000, 1000)), List.of()));
     putRecord(Key.of("hold", "new"), 800);
 
     assertThat(takeExpiryTimes(100)).isEqualTo(Map.of(expiredKey, 900L));
     assertThat(store.findDueMillis()).isEqualTo(800);
+  }
+
+  @Test
+  void returnsRecordThatResetEndsButNoIdempotencyRecord() {
+    Key endedKey = Key.of("hold", "ended");
+    putRecord(endedKey, 1100);
+    putRecord(IdempotencyRecord.createKey("paid"), 1101);
+    setLogTime(1000);
+    position++;
+    store.setLogTime(
+        position, new LogTime(100, List.of(new LogTime.Reset(position, 1000, 1200)), List.of()));
+
+    assertThat(takeExpiryTimes(100)).isEqualTo(Map.of(endedKey, 1100L));
+    assertThat(store.findDueMillis()).isEqualTo(1101);
   }
 
   @Test

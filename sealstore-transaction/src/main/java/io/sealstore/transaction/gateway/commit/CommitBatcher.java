@@ -180,7 +180,7 @@ public final class CommitBatcher {
    */
   public void addCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
     TransactionRecord record = submission.transaction();
-    if (record.dependsOnTime() || hasTimeToLive(record.mutations())) {
+    if (record.dependsOnTime() || record.hasTimeToLive()) {
       barrier.requestBarrier(
           _ -> startTimedCommit(call, submission, handler),
           () -> call.sendReply(ReadRouter.BARRIER_TIMEOUT));
@@ -219,15 +219,6 @@ public final class CommitBatcher {
     } else {
       startCommit(call, submission, handler);
     }
-  }
-
-  private static boolean hasTimeToLive(List<Mutation> mutations) {
-    for (int index = 0; index < mutations.size(); index++) {
-      if (mutations.get(index).kind() == Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void startCommit(ClientCall call, Submission submission, OutcomeHandler handler) {

@@ -86,11 +86,16 @@ public final class BarrierClock {
         Math.max(time.passedMillis(), roundTime.passedMillis() + getConfirmedAgeMillis());
     long upperMillis =
         Math.max(time.upperMillis(), roundTime.upperMillis() + getAgeMillis(roundStartNanos));
+    // Replay ignores the stamp if any source of its times precedes the last reset.
+    long offset = Math.min(time.offset(), roundTime.offset());
+    if (readers.getLogTimeMillis() > upperMillis) {
+      offset = Math.min(offset, readers.getLogTimeOffset());
+    }
     return new BatchStamp(
         hasDisagreement() ? 0 : commitMillis,
         Math.max(upperMillis, readers.getLogTimeMillis()),
         readers.hasFullReader(),
-        time);
+        new BarrierTime(offset, time.passedMillis(), time.upperMillis()));
   }
 
   /** A commit time must not be in the future, so both local clocks must show the round's age. */

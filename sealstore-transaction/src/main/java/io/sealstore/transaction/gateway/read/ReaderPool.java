@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway.read;
 
+import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -154,6 +155,11 @@ public final class ReaderPool {
 
   long getLogTimeMillis() {
     return logTimeMillis;
+  }
+
+  /** Returns the offset at which a reader had {@link #getLogTimeMillis}. */
+  long getLogTimeOffset() {
+    return Position.getOffset(logTimeSnapshot);
   }
 
   /** Returns the id of the reader behind {@code peer}, or an empty string. */
