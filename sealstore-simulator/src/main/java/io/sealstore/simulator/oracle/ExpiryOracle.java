@@ -150,9 +150,15 @@ public final class ExpiryOracle {
     simulation.countPath("oracle_past_deadline_aborts", outcome.isPastDeadline() ? 1 : 0);
   }
 
-  /** Uses what the client has read and asked for, and none of the times that the record claims. */
+  /** Uses what the client has read and asked for, and none of the times that the log stores. */
   void checkCommit(CommitRequest request, long pinId, long position) {
     long sendMillis = sendTimes.getOrDefault(request.transaction().id(), 0L);
+    Validity claimed = request.transaction().reads().validity();
+    EXPIRY.check(
+        Math.min(claimed.validUntilMillis(), claimed.deadlineMillis()) > time.getMillis(),
+        "%s commits at logTimeMillis=%s",
+        request,
+        time.getMillis());
     checkReads(request, pinId, position, sendMillis);
     checkExpiryTimes(request.transaction(), position, sendMillis);
   }
