@@ -204,12 +204,14 @@ class ArchitectureTest {
     forbidMembers("java\\.lang\\.System\\.nanoTime\\(\\)", WALL_CLOCK_PATTERN);
   }
 
-  /** A backup's times and retention, and a restore's offsets, follow the cluster's clocks. */
+  /** A backup's times and a restore's offsets follow the cluster's clocks. Retention needs both. */
   @Test
   void forbidsWallClockOfHostInBackups() {
     noClasses()
         .that()
         .resideInAPackage("io.sealstore.tools.backup")
+        .and()
+        .doNotHaveSimpleName("HostClock")
         .should()
         .accessTargetWhere(
             describe(

@@ -3,7 +3,7 @@ package io.sealstore.log.client;
 /** The wall clocks of the replicas that have confirmed one round of the barrier (rule 13). */
 public final class ClockReadings {
   /** Readings that are further apart do not count as the same time. */
-  static final long MAX_SPREAD_MILLIS = 100;
+  public static final long MAX_SPREAD_MILLIS = 100;
 
   private final int tolerance;
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -118,6 +119,12 @@ public record BackupDirectory(Path path) {
 
   void deleteCompletedMarker() throws IOException {
     DurableFiles.deleteFile(path.resolve(COMPLETED_MARKER_NAME));
+  }
+
+  /** Returns when the manifest was last replaced, or else when it was lost. */
+  Instant readLastWriteTime() throws IOException {
+    Path file = path.resolve(MANIFEST_NAME);
+    return Files.getLastModifiedTime(Files.exists(file) ? file : path).toInstant();
   }
 
   /** Must precede the first file, so that an interrupted backup differs from a lost manifest. */

@@ -189,24 +189,10 @@ public final class BackupSeries {
     return new BackupDirectory(directory);
   }
 
-  /**
-   * Deletes the oldest generations while the others can restore {@code timeMillis}. It deletes
-   * nothing while a process {@linkplain #preventDeletion reads} the series.
-   */
-  void deleteGenerationsBefore(long timeMillis) throws IOException {
+  /** Deletes nothing while a process {@linkplain #preventDeletion reads} the series. */
+  void deleteObsoleteGenerations(Retention retention) throws IOException {
     List<BackupDirectory> directories = listCompleteDirectories();
-    int obsoleteCount = 0;
-    for (int index = 1; index < directories.size(); index++) {
-      List<Generation> intact = selectIntactGenerations(List.of(directories.get(index)));
-      if (!intact.isEmpty()) {
-        if (intact.getFirst().manifest().firstTimeMillis() > timeMillis) {
-          break;
-        }
-        if (intact.getFirst().findFileSizeFailure().isEmpty()) {
-          obsoleteCount = index;
-        }
-      }
-    }
+    int obsoleteCount = retention.countObsoleteGenerations(directories);
     if (obsoleteCount == 0) {
       return;
     }
@@ -219,7 +205,7 @@ public final class BackupSeries {
     }
   }
 
-  private static List<Generation> selectIntactGenerations(List<BackupDirectory> directories)
+  static List<Generation> selectIntactGenerations(List<BackupDirectory> directories)
       throws IOException {
     List<Generation> generations = new ArrayList<>();
     for (BackupDirectory directory : directories) {

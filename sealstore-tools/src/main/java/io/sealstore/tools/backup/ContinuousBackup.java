@@ -67,6 +67,7 @@ public final class ContinuousBackup {
   private final BackupSeries series;
   private final Settings settings;
   private final Progress progress;
+  private final Retention.HostClock hostClock = new Retention.HostClock();
   private boolean hasReachedCluster;
   private boolean needsGeneration;
   private @Nullable String configFailure;
@@ -126,7 +127,7 @@ public final class ContinuousBackup {
   private void deleteObsoleteGenerations(long clusterTimeMillis, LogSummary summary)
       throws IOException {
     long nowMillis = Math.min(clusterTimeMillis, summary.lastCommitTimeMillis());
-    series.deleteGenerationsBefore(nowMillis - settings.retention().toMillis());
+    series.deleteObsoleteGenerations(hostClock.createRetention(nowMillis, settings.retention()));
   }
 
   /** The connections and writers between two failures or changes of the cluster file. */

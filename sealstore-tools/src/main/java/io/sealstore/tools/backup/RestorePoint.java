@@ -36,20 +36,30 @@ public record RestorePoint(
   /** Returns the point before the first commit whose time is after {@code time}. */
   public static RestorePoint findTime(List<Generation> generations, Instant time)
       throws IOException {
-    Generation generation =
-        findGeneration(generations, range -> range.containsTime(time), "time=" + time);
+    int timeIndex =
+        generations.indexOf(
+            findGeneration(generations, range -> range.containsTime(time), "time=" + time));
     var search = new TimeSearch(time.toEpochMilli());
-    for (Generation next :
-        generations.subList(generations.indexOf(generation), generations.size())) {
+    for (int index = 0; index < generations.size(); index++) {
+      BackupManifest manifest = generations.get(index).manifest();
+      // An earlier generation matters only if the clocks have passed the time in it too.
+      if (index < timeIndex
+          && !search.hasCut()
+          && manifest.summary().highestTimeMillis() <= time.toEpochMilli()) {
+        continue;
+      }
       try {
-        addBatches(next, search);
+        addBatches(generations.get(index), search);
       } catch (IOException e) {
-        // Damage after the point must not prevent its restore.
-        if (!search.hasLaterOffset()) {
+        // Damage that the restore would not read must not prevent it.
+        if (index < timeIndex) {
+          continue;
+        }
+        if (!search.hasCut()) {
           throw e;
         }
       }
-      search.addGenerationEnd(next.manifest().getLastOffset(), next.manifest().lastTimeMillis());
+      search.addGenerationEnd(manifest.getLastOffset(), manifest.lastTimeMillis());
     }
     return findPosition(generations, search.finishSearch());
   }

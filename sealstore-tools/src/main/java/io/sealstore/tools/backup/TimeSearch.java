@@ -1,34 +1,39 @@
 package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
+import io.sealstore.log.client.BarrierTime;
+import io.sealstore.log.client.ClockReadings;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.EntryKind;
 import java.time.Instant;
 
 /**
- * Finds the first batch after a time. A gateway that does not know the time writes batches without
- * one, and only the rest of the log reveals a batch whose time came from clocks that were ahead.
+ * Finds the cut: the first batch whose commit time is after a given time. It refuses the cut if the
+ * clocks have read a lower time than that batch's after the batch was in the log.
+ *
+ * <p>The log's order does not tell when a batch was stamped, because a gateway can hold it during
+ * an outage. The offset that its barrier round found does: the stamp is newer than that offset.
  */
 final class TimeSearch {
   private static final long NO_OFFSET = 0;
-
-  /** A backup reads its last time before its last position, and from other clocks than commits. */
-  private static final long MAX_REGRESSION_MILLIS = 10_000;
 
   private final long timeMillis;
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
   private long nextOffset;
 
-  /** The first batch without a time that no batch with a time has followed. */
-  private long untimedOffset = NO_OFFSET;
+  /** The last reset that is not after the time. Stamps from before it may be ahead. */
+  private long resetOffset = NO_OFFSET;
 
-  // The first offset that is after timeMillis, its time, and the lowest time that follows it.
-  private long laterOffset = NO_OFFSET;
-  private long laterMillis;
-  private long lowestFollowingMillis;
+  // The commits before the cut that have no time, and that no newer stamp has followed.
+  private long firstUntimedOffset = NO_OFFSET;
+  private long lastUntimedOffset = NO_OFFSET;
 
-  private boolean wasClockAhead;
+  private long cutOffset = NO_OFFSET;
+  private long cutMillis;
+
+  /** The last offset at which the clocks read a lower time than at the cut. */
+  private long regressionOffset = NO_OFFSET;
 
   TimeSearch(long timeMillis) {
     this.timeMillis = timeMillis;
@@ -40,73 +45,85 @@ final class TimeSearch {
       return;
     }
     nextOffset = offset + 1;
-    long batchMillis = BatchEntry.readTimeMillis(entry);
-    boolean isReset = EntryKind.of(entry) == EntryKind.TIME_RESET;
-    if (isReset && batchMillis <= timeMillis) {
-      laterOffset = NO_OFFSET;
-      wasClockAhead = false;
+    batch.decodeEntry(entry);
+    long batchMillis = batch.getTimeMillis();
+    if (batch.getKind() == EntryKind.TIME_RESET
+        && batchMillis <= timeMillis
+        && isStampedAfter(cutOffset)) {
+      // The operator has confirmed the clocks, so all that precedes their reading is earlier.
+      resetOffset = offset;
+      cutOffset = NO_OFFSET;
+      regressionOffset = NO_OFFSET;
     }
-    if (hasLaterOffset()) {
-      if (batchMillis > 0) {
-        lowestFollowingMillis = Math.min(lowestFollowingMillis, batchMillis);
+    if (hasCut()) {
+      if (batchMillis > 0 && isStampedAfter(cutOffset)) {
+        checkReading(offset, batchMillis);
       }
-      // Without a reset, a lower time can be that of a delayed batch.
-      wasClockAhead |= isReset && laterMillis - lowestFollowingMillis > MAX_REGRESSION_MILLIS;
-    } else if (batchMillis > timeMillis) {
-      setLaterOffset(offset, batchMillis);
-    } else if (batchMillis > 0) {
-      untimedOffset = NO_OFFSET;
-    } else if (untimedOffset == NO_OFFSET && EntryKind.getVersion(entry) > 1) {
-      batch.decodeEntry(entry);
-      untimedOffset = batch.getSection().getRecordCount() > 0 ? offset : NO_OFFSET;
+    } else if (batchMillis > timeMillis && isStampedAfter(resetOffset)) {
+      cutOffset = offset;
+      cutMillis = batchMillis;
+    } else if (batchMillis > 0 && batchMillis <= timeMillis) {
+      if (isStampedAfter(lastUntimedOffset)) {
+        firstUntimedOffset = NO_OFFSET;
+      }
+    } else if (batch.getFormatVersion() > 1 && batch.getSection().getRecordCount() > 0) {
+      firstUntimedOffset = firstUntimedOffset == NO_OFFSET ? offset : firstUntimedOffset;
+      lastUntimedOffset = offset;
     }
   }
 
-  /** Ends a generation. The {@code lastTimeMillis} of the first must not be before the time. */
+  /** The generation has every commit that was acknowledged until {@code lastTimeMillis}. */
   void addGenerationEnd(long lastOffset, long lastTimeMillis) {
-    if (hasLaterOffset()) {
-      wasClockAhead |= laterMillis - lastTimeMillis > MAX_REGRESSION_MILLIS;
+    if (hasCut()) {
+      if (lastOffset >= cutOffset) {
+        checkReading(lastOffset, lastTimeMillis);
+      }
     } else if (lastTimeMillis >= timeMillis) {
-      setLaterOffset(lastOffset + 1, lastTimeMillis);
+      cutOffset = lastOffset + 1;
+      cutMillis = lastTimeMillis;
       if (lastTimeMillis == timeMillis) {
-        untimedOffset = NO_OFFSET;
+        firstUntimedOffset = NO_OFFSET;
       }
     }
   }
 
-  boolean hasLaterOffset() {
-    return laterOffset != NO_OFFSET;
+  boolean hasCut() {
+    return cutOffset != NO_OFFSET;
   }
 
-  /** Returns the last position that is not after the time, unless the times leave that open. */
+  /** Returns the last position before the cut, unless the times leave the cut open. */
   long finishSearch() {
-    if (!hasLaterOffset()) {
-      throw new IllegalArgumentException(
-          "time=" + Instant.ofEpochMilli(timeMillis) + " is after the end of the backup");
+    Instant time = Instant.ofEpochMilli(timeMillis);
+    if (!hasCut()) {
+      throw new IllegalArgumentException("time=" + time + " is after the end of the backup");
     }
-    long lastPosition = Position.getSnapshotAt(laterOffset - 1);
-    if (untimedOffset != NO_OFFSET) {
+    long lastPosition = Position.getSnapshotAt(cutOffset - 1);
+    if (firstUntimedOffset != NO_OFFSET) {
       throw new IllegalArgumentException(
-          "commits after position=%d and through position=%d have no time, and may be before or after time=%s; restore to a position"
-              .formatted(
-                  Position.getSnapshotAt(untimedOffset - 1),
-                  lastPosition,
-                  Instant.ofEpochMilli(timeMillis)));
+          "commits after position=%d and through position=%d have no valid time, and may be before or after time=%s; restore to a position"
+              .formatted(Position.getSnapshotAt(firstUntimedOffset - 1), lastPosition, time));
     }
-    if (wasClockAhead) {
+    if (regressionOffset != NO_OFFSET) {
       throw new IllegalArgumentException(
-          "the clocks read %s after position=%d and were set back later, so the following commits may be before or after time=%s; restore to a position, or to a time after 'reset-time'"
+          "commits after position=%d and through position=%d may be before or after time=%s, because the clocks read %s at the first and less afterwards; restore to a position, or to a time after 'reset-time'"
               .formatted(
-                  Instant.ofEpochMilli(laterMillis),
                   lastPosition,
-                  Instant.ofEpochMilli(timeMillis)));
+                  Position.getSnapshotAt(regressionOffset),
+                  time,
+                  Instant.ofEpochMilli(cutMillis)));
     }
     return lastPosition;
   }
 
-  private void setLaterOffset(long offset, long millis) {
-    laterOffset = offset;
-    laterMillis = millis;
-    lowestFollowingMillis = millis;
+  /** A batch of format version 3 or lower names no round, so it counts as stamped at its offset. */
+  private boolean isStampedAfter(long offset) {
+    BarrierTime round = batch.getBarrierTime();
+    return round.passedMillis() == 0 || round.offset() >= offset;
+  }
+
+  private void checkReading(long offset, long readingMillis) {
+    if (cutMillis - readingMillis > ClockReadings.MAX_SPREAD_MILLIS) {
+      regressionOffset = Math.max(regressionOffset, offset);
+    }
   }
 }
