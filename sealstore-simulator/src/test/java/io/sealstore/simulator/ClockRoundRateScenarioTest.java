@@ -10,7 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The clock replies of one layout server of three are 1.2 s late. */
+/** The clock replies of one replica of three are 1.2 s late. */
 class ClockRoundRateScenarioTest {
   private static final ClusterSpec SPEC =
       ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT);
@@ -30,7 +30,7 @@ class ClockRoundRateScenarioTest {
   }
 
   private void checkRequestRate(Duration wallClockError) {
-    String nodeId = SPEC.topology().getNodes(Role.LAYOUT).getLast().id();
+    String nodeId = SPEC.topology().getNodes(Role.STORAGE).getLast().id();
     var network = cluster.getNetwork();
     network.observeSends(sent -> requestCount += sent.message() instanceof ConfirmRequest ? 1 : 0);
     network

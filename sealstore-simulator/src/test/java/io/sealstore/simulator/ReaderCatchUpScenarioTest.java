@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No overdue hold is returned or sold, although its shard's readers or the snapshot are behind. */
 class ReaderCatchUpScenarioTest {
@@ -55,6 +56,7 @@ class ReaderCatchUpScenarioTest {
 
   private final AsyncSealstoreClient client = cluster.connectClient().getApi();
   private final MessageRule expiryMessages = holdTicksAndPurges(cluster);
+  private boolean areTicksDelayed;
 
   /** The entries arrive at different times between two polls of the readers. */
   @ParameterizedTest
@@ -388,6 +390,40 @@ class ReaderCatchUpScenarioTest {
   }
 
   @Test
+  void finishesTransactionOfTwoReadsWhileTicksAreDelayed() {
+    areTicksDelayed = true;
+    finishesTransactionOfTwoReadsWhileHoldsKeepBecomingOverdue();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
+  void scansTableWhileEachTickTakesSixSeconds() {
+    areTicksDelayed = true;
+    scansTableWhileEachDeleteTakesSixSeconds();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
+  void scansPartitionWhileEachTickTakesSixSeconds() {
+    areTicksDelayed = true;
+    scansPartitionWhileEachDeleteTakesSixSeconds();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
+  void readsKeysWhileEachTickTakesSixSeconds() {
+    areTicksDelayed = true;
+    returnsNoHoldThatWasOverdueAtCallWhileEachDeleteTakesSixSeconds(/* isScanned= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
+  void scansPartitionInCallThatCanWriteWhileEachTickTakesSixSeconds() {
+    areTicksDelayed = true;
+    scansPartitionInCallThatCanWriteWhileEachDeleteTakesSixSeconds();
+  }
+
+  @Test
   void sellsNothingOnUnchangedRangeWithOverdueHold() {
     commitWrites(
         writes -> writes.put(HOLD.withSortKey(new byte[1]), new byte[1], Duration.ofSeconds(1)));
@@ -500,8 +536,12 @@ class ReaderCatchUpScenarioTest {
                     Key.of("hold", "section", "s" + index),
                     new byte[1],
                     Duration.ofMillis(20L * index + 1))));
-    expiryMessages.releaseMessages();
-    ExpiryFaults.holdPurges(cluster).setDelay(deleteDelay.toNanos());
+    if (areTicksDelayed) {
+      expiryMessages.setDelay(deleteDelay.toNanos());
+    } else {
+      expiryMessages.releaseMessages();
+      ExpiryFaults.holdPurges(cluster).setDelay(deleteDelay.toNanos());
+    }
     cluster.runFor(Duration.ofSeconds(4));
   }
 
