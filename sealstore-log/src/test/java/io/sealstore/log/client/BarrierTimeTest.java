@@ -17,12 +17,14 @@ import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.Environment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,6 +94,32 @@ class BarrierTimeTest {
     startCluster(0, "s1");
 
     assertBounds(errorMillis);
+  }
+
+  /** Two overlapping rounds each stop awaiting another replica's clock (rule 7). */
+  @Test
+  void requiresQuorumAlthoughNoOtherClockIsAwaited() {
+    errorMillisByNodeId.put("s1", HOUR_MILLIS);
+    startCluster(1, "s1", "s2", "s3");
+    List<Long> offsets = new ArrayList<>();
+    for (String silentId : List.of("s2", "s3")) {
+      silentIds.clear();
+      silentIds.add(silentId);
+      gateway
+          .context
+          .environment()
+          .schedule(0, () -> barrier.requestBarrier(offsets::add, () -> {}));
+      network.advanceTime(1);
+    }
+    silentIds.add("s2");
+    network.waitUntil(() -> offsets.size() == 2, 1000);
+
+    gateway.context.environment().schedule(0, () -> barrier.requestBarrier(offsets::add, () -> {}));
+    network.advanceTime(1000);
+    assertThat(offsets).hasSize(2);
+
+    silentIds.remove("s2");
+    network.waitUntil(() -> offsets.size() == 3, 1000);
   }
 
   /** Expects that the bounds of a new round are the true time and that plus {@code errorMillis}. */
