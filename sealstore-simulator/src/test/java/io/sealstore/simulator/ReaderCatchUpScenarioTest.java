@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No overdue hold is returned or sold, although its shard's readers or the snapshot are behind. */
 class ReaderCatchUpScenarioTest {
@@ -396,28 +395,24 @@ class ReaderCatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
   void scansTableWhileEachTickTakesSixSeconds() {
     areTicksDelayed = true;
     scansTableWhileEachDeleteTakesSixSeconds();
   }
 
   @Test
-  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
   void scansPartitionWhileEachTickTakesSixSeconds() {
     areTicksDelayed = true;
     scansPartitionWhileEachDeleteTakesSixSeconds();
   }
 
   @Test
-  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
   void readsKeysWhileEachTickTakesSixSeconds() {
     areTicksDelayed = true;
     returnsNoHoldThatWasOverdueAtCallWhileEachDeleteTakesSixSeconds(/* isScanned= */ false);
   }
 
   @Test
-  @ExpectedToFail("journal/bug-table-scan-starves-while-deletes-lag.md")
   void scansPartitionInCallThatCanWriteWhileEachTickTakesSixSeconds() {
     areTicksDelayed = true;
     scansPartitionInCallThatCanWriteWhileEachDeleteTakesSixSeconds();

@@ -227,12 +227,26 @@ public sealed interface ClientMessage extends Message {
   @WireId(8)
   record ValidateReply(long requestId, long snapshot, Outcome outcome) implements ClientMessage {}
 
-  /** This copy of the request had no effect. */
+  /**
+   * This copy of the request had no effect.
+   *
+   * @param passedMillis the time for which a read has awaited a tick in vain, or 0. Later copies
+   *     send it as {@link SnapshotSelector#passedMillis}, so that they await the same tick.
+   */
   @WireId(9)
-  record Refusal(long requestId, Reason reason, String detail) implements ClientMessage {
+  record Refusal(long requestId, Reason reason, String detail, @Varint long passedMillis)
+      implements ClientMessage {
     /** Explains the refusal of a read during a restore, and the verdict {@code RESTORING}. */
     public static final String RESTORE_DETAIL =
         "the cluster holds an incomplete restore; if no restore is running, restore again";
+
+    public Refusal(long requestId, Reason reason, String detail) {
+      this(requestId, reason, detail, /* passedMillis= */ 0);
+    }
+
+    public Refusal withPassedMillis(long newPassedMillis) {
+      return new Refusal(requestId, reason, detail, newPassedMillis);
+    }
 
     /** Why a request was refused. */
     public enum Reason {

@@ -28,6 +28,11 @@ public record ReadTime(
     return passedMillis - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
   }
 
+  /** Returns the first passed time at which {@code expiryMillis} is overdue. */
+  public static long computeFirstOverdueTime(long expiryMillis) {
+    return expiryMillis + NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+  }
+
   /** Returns whether {@code expiryMillis} has long passed, and log time has not followed. */
   public boolean isOverdue(long expiryMillis) {
     long overdueMillis = computeOverdueMillis(passedMillis);

@@ -10,6 +10,7 @@ import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public abstract class Request {
   private int resendCount;
   private int refusalCount;
   private @Nullable Refusal lastRefusal;
+  private long refusedPassedMillis;
   private boolean isThrottleable;
   private boolean isCommit;
   private boolean hasUnansweredCopy;
@@ -101,6 +103,13 @@ public abstract class Request {
     hasUnansweredCopy = false;
   }
 
+  /** Returns {@code selector} with the time of a copy that was refused while it awaited a tick. */
+  protected final SnapshotSelector addRefusedTime(SnapshotSelector selector) {
+    return refusedPassedMillis == 0
+        ? selector
+        : selector.withAttempt(refusedPassedMillis, selector.reservationId());
+  }
+
   /** Sets the deadline of the next submission. */
   protected final void setDeadlineNanos(long newDeadlineNanos) {
     deadlineNanos = newDeadlineNanos;
@@ -148,10 +157,14 @@ public abstract class Request {
     resendCount = 0;
     refusalCount = 0;
     lastRefusal = null;
+    refusedPassedMillis = 0;
   }
 
   final void recordRefusal(Refusal refusal) {
     lastRefusal = refusal;
+    if (refusal.passedMillis() != 0) {
+      refusedPassedMillis = refusal.passedMillis();
+    }
   }
 
   final long drawBackoffNanos(RandomGenerator random) {

@@ -26,7 +26,10 @@ final class ConflictRead extends AttemptRead<Boolean> {
   protected ClientMessage createMessage(long requestId) {
     int keyCount = Math.min(unreadKeys.size(), KeyRead.MAX_KEYS_PER_REQUEST);
     return new ReadRequest(
-        requestId, priority, attempt.createSelector(), unreadKeys.subList(0, keyCount));
+        requestId,
+        priority,
+        addRefusedTime(attempt.createSelector()),
+        unreadKeys.subList(0, keyCount));
   }
 
   @Override

@@ -74,7 +74,8 @@ final class KeyRead<T> extends AttemptRead<T> {
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    return new ReadRequest(requestId, priority, attempt.createSelector(), collectMissingKeys());
+    return new ReadRequest(
+        requestId, priority, addRefusedTime(attempt.createSelector()), collectMissingKeys());
   }
 
   @Override

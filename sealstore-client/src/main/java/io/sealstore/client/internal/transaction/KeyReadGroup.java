@@ -60,7 +60,7 @@ final class KeyReadGroup extends AttemptRead<Void> {
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    return new ReadRequest(requestId, priority, attempt.createSelector(), keys);
+    return new ReadRequest(requestId, priority, addRefusedTime(attempt.createSelector()), keys);
   }
 
   @Override

@@ -69,7 +69,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
     return new ScanRequest(
         requestId,
         priority,
-        attempt.createSelector(),
+        addRefusedTime(attempt.createSelector()),
         query.getPartition(),
         unreadRange,
         (int) Math.min(rowLimit, Integer.MAX_VALUE),

@@ -29,7 +29,7 @@ final class ReuseConfirmation extends AttemptRead<Void> {
     return new ReadRequest(
         requestId,
         priority,
-        attempt.createSelector(),
+        addRefusedTime(attempt.createSelector()),
         conditions.stream().map(Condition::key).toList());
   }
 

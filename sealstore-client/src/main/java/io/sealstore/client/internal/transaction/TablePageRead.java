@@ -40,7 +40,7 @@ final class TablePageRead extends SingleRequest<Result<TablePage>> {
     return new TableScanRequest(
         requestId,
         priority,
-        policy.createSelector(),
+        addRefusedTime(policy.createSelector()),
         table,
         cursor.shard(),
         cursor.shardCount(),

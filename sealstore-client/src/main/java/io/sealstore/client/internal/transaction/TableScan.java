@@ -168,7 +168,7 @@ final class TableScan {
     protected ClientMessage createMessage(long requestId) {
       SnapshotSelector selector =
           snapshot == NO_POSITION
-              ? snapshotPolicy.createSelector()
+              ? addRefusedTime(snapshotPolicy.createSelector())
               : SnapshotSelector.ofExact(snapshot);
       return new TableScanRequest(
           requestId, priority, selector, table, shard, shardCount, resumeToken);

@@ -149,7 +149,8 @@ public record ClientCall(
           case CommitReply conflict -> conflict;
           case ReserveReply decision -> decision;
           case CloseKeyReply decision -> decision;
-          case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
+          case Refusal refusal ->
+              new Refusal(requestId, refusal.reason(), refusal.detail(), refusal.passedMillis());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });
   }

@@ -22,6 +22,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Validity;
@@ -136,6 +137,7 @@ public final class ReadRouter {
       long sessionId, TableScanRequest scan, Consumer<ClientMessage> onReply) {
     if (scan.selector().mode() == Mode.FRESH) {
       resolver.awaitFreshSnapshot(
+          scan.selector().passedMillis(),
           readers::getDueMillisAt,
           onReply,
           snapshot -> scanTable(sessionId, scan, scan.selector().toAtLeast(snapshot), onReply));
@@ -173,7 +175,13 @@ public final class ReadRouter {
   public void routeValidation(
       long sessionId, ValidateRequest validation, Consumer<ClientMessage> onReply) {
     Validity validity = validation.reads().validity();
+    // No later time changes the verdict, so all copies of the request await the same tick.
+    long callMillis =
+        validity.pinId() == Validity.NO_PIN && validity.validUntilMillis() != Validity.NEVER
+            ? ReadTime.computeFirstOverdueTime(validity.validUntilMillis())
+            : 0;
     resolver.awaitFreshSnapshot(
+        callMillis,
         _ -> validity.pinId() == Validity.NO_PIN ? validity.validUntilMillis() : 0,
         onReply,
         barrierSnapshot -> {

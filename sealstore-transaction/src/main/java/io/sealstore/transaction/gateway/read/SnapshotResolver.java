@@ -48,24 +48,30 @@ public final class SnapshotResolver {
     }
     barrier.requestBarrier(
         offset -> {
-          long roundMillis = clock.getPassedMillis();
-          long passedMillis = callMillis > 0 ? Math.min(callMillis, roundMillis) : roundMillis;
           startRead(
-              selector.toAtLeast(Position.getSnapshotAt(offset)), passedMillis, read, onReply);
+              selector.toAtLeast(Position.getSnapshotAt(offset)),
+              limitToRound(callMillis),
+              read,
+              onReply);
         },
         () -> onReply.accept(ReadRouter.BARRIER_TIMEOUT));
   }
 
   /**
    * Passes {@code action} a snapshot after a barrier, and after a tick if the time that {@code
-   * dueMillis} returns for the barrier's snapshot is overdue.
+   * dueMillis} returns for the barrier's snapshot is overdue at {@code callMillis}, or at the
+   * barrier's time if that is 0.
    */
   void awaitFreshSnapshot(
-      LongUnaryOperator dueMillis, Consumer<ClientMessage> onRefusal, LongConsumer action) {
+      long callMillis,
+      LongUnaryOperator dueMillis,
+      Consumer<ClientMessage> onRefusal,
+      LongConsumer action) {
     barrier.requestBarrier(
         offset -> {
           long snapshot = Position.getSnapshotAt(offset);
-          long overdueMillis = ReadTime.computeOverdueMillis(clock.getPassedMillis());
+          long passedMillis = limitToRound(callMillis);
+          long overdueMillis = ReadTime.computeOverdueMillis(passedMillis);
           if (dueMillis.applyAsLong(snapshot) > overdueMillis) {
             action.accept(snapshot);
             return;
@@ -77,11 +83,19 @@ public final class SnapshotResolver {
                 if (refusal.reason() == Refusal.Reason.DISK_FULL) {
                   action.accept(snapshot);
                 } else {
-                  onRefusal.accept(refusal);
+                  onRefusal.accept(refusal.withPassedMillis(passedMillis));
                 }
               });
         },
         () -> onRefusal.accept(ReadRouter.BARRIER_TIMEOUT));
+  }
+
+  /**
+   * Returns the time of the call, or that of the finished round if it is earlier or the only one.
+   */
+  private long limitToRound(long callMillis) {
+    long roundMillis = clock.getPassedMillis();
+    return callMillis > 0 ? Math.min(callMillis, roundMillis) : roundMillis;
   }
 
   private void startRead(
@@ -106,7 +120,10 @@ public final class SnapshotResolver {
                 }
               },
               refusal ->
-                  onResult.accept(refusal.reason() == Refusal.Reason.DISK_FULL ? reply : refusal));
+                  onResult.accept(
+                      refusal.reason() == Refusal.Reason.DISK_FULL
+                          ? reply
+                          : refusal.withPassedMillis(passedMillis)));
         });
   }
 
