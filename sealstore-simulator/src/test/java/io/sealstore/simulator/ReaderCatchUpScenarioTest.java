@@ -418,6 +418,54 @@ class ReaderCatchUpScenarioTest {
     scansPartitionInCallThatCanWriteWhileEachDeleteTakesSixSeconds();
   }
 
+  /** The gateway refuses each copy before its tick is durable. */
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "partition", "validation"})
+  void finishesScanWhileEachFsyncTakesSeconds(String kind) {
+    commitWrites(writes ->
+        IntStream.range(0, 1500)
+            .forEach(index ->
+                writes.put(
+                    Key.of("hold", "section", "s" + index),
+                    new byte[1],
+                    Duration.ofMillis(60L * index + 1))));
+    expiryMessages.releaseMessages();
+    cluster.getReplicas(0).forEach(node -> node.setDiskLatency(Duration.ofSeconds(4).toNanos()));
+    cluster.runFor(Duration.ofSeconds(25));
+    long overdueMillis = cluster.getSimulation().getWallClockMillis() - 1400;
+    var options = TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(40));
+    var section = ScanQuery.ofPartition("hold", "section");
+    List<VersionedRecord> records = new ArrayList<>();
+
+    switch (kind) {
+      case "table" ->
+          cluster.waitForResult(
+              client.scanTable(
+                  options,
+                  "hold",
+                  page -> {
+                    records.addAll(page);
+                    return CompletableFuture.<Void>completedFuture(null);
+                  }));
+      case "partition" ->
+          records.addAll(
+              cluster
+                  .waitForResult(client.runReadOnly(options, view -> view.scan(section)))
+                  .value()
+                  .records());
+      default ->
+          records.addAll(
+              cluster
+                  .waitForResult(client.runTransaction(options, view -> view.scan(section)))
+                  .value()
+                  .records());
+    }
+
+    assertThat(records)
+        .isNotEmpty()
+        .allMatch(record -> record.expiryTime().orElseThrow().toEpochMilli() > overdueMillis);
+  }
+
   @Test
   void sellsNothingOnUnchangedRangeWithOverdueHold() {
     commitWrites(

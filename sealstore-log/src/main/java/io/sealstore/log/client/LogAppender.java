@@ -87,7 +87,12 @@ public final class LogAppender {
   }
 
   public void startAppend(Append append) {
-    submitAppend(new WaitingAppend(append, GRANT_TIMEOUT.initialNanos()));
+    startAppend(append, GRANT_TIMEOUT.initialNanos());
+  }
+
+  /** Uses a grant that arrives within {@code grantTimeoutNanos}, and only then asks again. */
+  public void startAppend(Append append, long grantTimeoutNanos) {
+    submitAppend(new WaitingAppend(append, grantTimeoutNanos));
   }
 
   /** Forgets {@code append}, because it has been applied or is no longer needed. */

@@ -20,16 +20,26 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Advances log time by ticks, which are batches without records (rule 13). It appends at most one
- * for each periodic round of its clock, and only if a record is due or a request waits.
+ * for each periodic round of its clock, and only if a record is due or a request waits. Ticks
+ * overlap if they are slow, so a request waits for one and not also for its predecessor.
  */
 public final class LogTicker {
   private static final int TICK_BYTES = 64;
   private static final long INTERVAL_MILLIS =
       NANOSECONDS.toMillis(DetectionTiming.HEARTBEAT_INTERVAL_NANOS);
+
+  /** The age of the newest unfinished tick at which another one starts. */
+  private static final long OVERLAP_DELAY_NANOS = Timing.MAX_LAG_NANOS / 2;
+
+  /** Later ticks replace a lost one, so a tick need not give up a late grant. */
+  private static final long GRANT_TIMEOUT_NANOS = Timing.SETTLING_TIME_NANOS;
+
+  private static final int MAX_RUNNING_TICK_COUNT =
+      (int) (GRANT_TIMEOUT_NANOS / OVERLAP_DELAY_NANOS);
+
   private static final Refusal DISK_FULL =
       new Refusal(0, Refusal.Reason.DISK_FULL, "log time cannot advance while the disks are full");
   private static final Refusal TIMEOUT =
@@ -51,7 +61,9 @@ public final class LogTicker {
 
   private final Counter tickCount;
   private final List<Waiter> waiters = new ArrayList<>();
-  private @Nullable Tick runningTick;
+
+  /** Oldest first. */
+  private final List<Tick> runningTicks = new ArrayList<>();
 
   public LogTicker(
       NodeContext context,
@@ -115,13 +127,19 @@ public final class LogTicker {
   }
 
   private void startTickIfDue(long roundStartNanos) {
-    if (runningTick == null
+    if (mayStartTick(roundStartNanos)
         && diskPressure.acceptsDeletes()
         && (!waiters.isEmpty() || isRecordDue())) {
       tickCount.increment();
-      runningTick = new Tick(roundStartNanos);
-      appender.startAppend(runningTick);
+      runningTicks.add(new Tick(roundStartNanos));
+      appender.startAppend(runningTicks.getLast(), GRANT_TIMEOUT_NANOS);
     }
+  }
+
+  private boolean mayStartTick(long roundStartNanos) {
+    return runningTicks.isEmpty()
+        || (runningTicks.size() < MAX_RUNNING_TICK_COUNT
+            && roundStartNanos - runningTicks.getLast().roundStartNanos >= OVERLAP_DELAY_NANOS);
   }
 
   /** A record that awaits its purge hides the expiry times of the others in a reader's report. */
@@ -133,15 +151,23 @@ public final class LogTicker {
   }
 
   private void handleVerdicts(Verdicts verdicts) {
-    Tick tick = runningTick;
-    if (tick != null && tick.batchId == verdicts.batchId()) {
-      runningTick = null;
-      appender.completeAppend(tick);
-      removeWaiters(waiter ->
-              waiter.timeMillis() <= tick.passedMillis
-                  || waiter.arrivalNanos() < tick.roundStartNanos)
-          .forEach(waiter -> waiter.onAdvance().accept(Position.getSnapshotAt(verdicts.offset())));
+    for (Tick tick : runningTicks) {
+      if (tick.batchId == verdicts.batchId()) {
+        finishTick(tick, Position.getSnapshotAt(verdicts.offset()));
+        return;
+      }
     }
+  }
+
+  /** Also ends the earlier ticks, which can add nothing. */
+  private void finishTick(Tick tick, long snapshot) {
+    List<Tick> endedTicks = runningTicks.subList(0, runningTicks.indexOf(tick) + 1);
+    endedTicks.forEach(appender::completeAppend);
+    endedTicks.clear();
+    removeWaiters(waiter ->
+            waiter.timeMillis() <= tick.passedMillis
+                || waiter.arrivalNanos() < tick.roundStartNanos)
+        .forEach(waiter -> waiter.onAdvance().accept(snapshot));
   }
 
   private final class Tick implements Append {
@@ -179,7 +205,7 @@ public final class LogTicker {
 
     @Override
     public void handleLoss() {
-      runningTick = null;
+      runningTicks.remove(this);
     }
 
     @Override
