@@ -428,12 +428,12 @@ class ReaderCatchUpScenarioTest {
                 writes.put(
                     Key.of("hold", "section", "s" + index),
                     new byte[1],
-                    Duration.ofMillis(60L * index + 1))));
+                    Duration.ofMillis(100L * index + 1))));
     expiryMessages.releaseMessages();
-    cluster.getReplicas(0).forEach(node -> node.setDiskLatency(Duration.ofSeconds(4).toNanos()));
+    cluster.getReplicas(0).forEach(node -> node.setDiskTaskDuration(Duration.ofSeconds(7)));
     cluster.runFor(Duration.ofSeconds(25));
     long overdueMillis = cluster.getSimulation().getWallClockMillis() - 1400;
-    var options = TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(40));
+    var options = TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
     var section = ScanQuery.ofPartition("hold", "section");
     List<VersionedRecord> records = new ArrayList<>();
 
