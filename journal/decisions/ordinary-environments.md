@@ -16,6 +16,9 @@ lookups delayed every other one, and a name server that was down made known peer
 
 A stale address is safe, because the handshake compares the cluster and node ids. A Java application still has its own JVM's cache time.
 
+Two gaps remained. A node exited if its own name did not resolve at its start; it now retries until it does. And with lookups of 3 s, `status` called a serving cluster
+unavailable, because its 2 s timeout included the first lookup. The timeout now starts after that lookup. A longer timeout would have delayed every report of a node that is down.
+
 ## Host names
 
 Debian maps a machine's own name to `127.0.1.1`, and nodes bound that. A warning would have left the installation broken. Binding all interfaces for

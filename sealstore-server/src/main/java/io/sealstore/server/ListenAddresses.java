@@ -6,6 +6,7 @@ import io.sealstore.client.config.NodeConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +19,8 @@ final class ListenAddresses {
 
   private ListenAddresses() {}
 
-  /** Returns {@code node} with a listen address for each address that it advertises. */
-  static NodeConfig addDefaults(NodeConfig node, boolean usesTls) throws UnknownHostException {
+  /** Returns {@code node} with a listen IP address for each address that it advertises. */
+  static NodeConfig resolveAddresses(NodeConfig node, boolean usesTls) throws UnknownHostException {
     Address httpAddress = node.httpAddress();
     return new NodeConfig(
         node.id(),
@@ -29,12 +30,10 @@ final class ListenAddresses {
         node.failureDomain(),
         node.shard(),
         httpAddress,
-        node.listenAddress() == null
-            ? resolveAddress(node.address(), usesTls)
-            : node.listenAddress(),
-        node.httpListenAddress() == null && httpAddress != null
-            ? resolveAddress(httpAddress, usesTls)
-            : node.httpListenAddress());
+        resolveAddress(node.address(), node.listenAddress(), usesTls),
+        httpAddress == null
+            ? null
+            : resolveAddress(httpAddress, node.httpListenAddress(), usesTls));
   }
 
   /**
@@ -64,8 +63,13 @@ final class ListenAddresses {
     return new Address(selected.getHostAddress(), advertised.port());
   }
 
-  private static Address resolveAddress(Address advertised, boolean usesTls)
+  private static Address resolveAddress(
+      Address advertised, @Nullable Address configured, boolean usesTls)
       throws UnknownHostException {
+    if (configured != null) {
+      return new Address(
+          InetAddress.getByName(configured.host()).getHostAddress(), configured.port());
+    }
     return selectAddress(advertised, List.of(InetAddress.getAllByName(advertised.host())), usesTls);
   }
 }

@@ -31,8 +31,8 @@ import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,9 +60,7 @@ public final class NodeServer {
   private static final int MIN_IO_THREAD_CPU_COUNT = 4;
 
   private final ClusterAddresses addresses;
-  private final NodeConfig node;
   private final Path dataDirectory;
-  private final InetSocketAddress listenAddress;
   private final BiConsumer<NodeContext, Disk> roleStarter;
   private final ProcessMetrics processMetrics = new ProcessMetrics();
   private final PauseTracer pauseTracer = new PauseTracer();
@@ -71,6 +69,10 @@ public final class NodeServer {
   private final ConfigReloader reloader;
   private final CountDownLatch stopRequest = new CountDownLatch(1);
   private volatile Runnable gracefulStopTask = () -> {};
+
+  /** Its listen addresses are resolved before the first incarnation. */
+  private NodeConfig node;
+
   private long restartCount;
   private boolean hasDiskFailed;
 
@@ -88,14 +90,10 @@ public final class NodeServer {
       throws IOException {
     ClientConfig config =
         ClientConfig.load(clusterFile).withIdentity(nodeId).withInsecureAllowed(isInsecureAllowed);
-    NodeConfig configuredNode = config.cluster().getNode(nodeId);
+    this.node = config.cluster().getNode(nodeId);
     this.addresses = config.toClusterAddresses();
-    this.node = ListenAddresses.addDefaults(configuredNode, config.cluster().usesTls());
     checkIdentity(addresses.credentials(), new Identity(nodeId, Access.NODE));
     this.dataDirectory = node.resolveDataDirectory(clusterFile);
-    Address address = requireNonNull(node.listenAddress());
-    this.listenAddress =
-        new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
     this.roleStarter = roleStarter;
     this.reloader = new ConfigReloader(config, nodeId);
   }
@@ -109,6 +107,9 @@ public final class NodeServer {
    * @throws IncompatibleDiskException if the data belongs to another node, cluster or format
    */
   public void serveUntilStopped() throws IOException, InterruptedException {
+    if (!waitForListenAddresses()) {
+      return;
+    }
     // Building a codec takes milliseconds, and a failover uses many message types for the first
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
@@ -116,7 +117,8 @@ public final class NodeServer {
     // The thread starts with its first task.
     EventLoopGroup ioLoops = EventLoops.createGroup("io", 1);
     // On one host no packet leaves the kernel, and the nodes compete with their clients.
-    if (!reloader.getCluster().usesOneHost() && !listenAddress.getAddress().isLoopbackAddress()) {
+    if (!reloader.getCluster().usesOneHost()
+        && !getListenAddress().getAddress().isLoopbackAddress()) {
       ThreadPriority.lowerPriorityOfProcess();
       if (node.roles().contains(Role.READER)) {
         HeapPages.touchPages();
@@ -158,6 +160,33 @@ public final class NodeServer {
   public void requestStop() {
     stopRequest.countDown();
     gracefulStopTask.run();
+  }
+
+  /**
+   * A name server may start after this node, or learn its name only once it runs. Returns false
+   * after a stop.
+   */
+  private boolean waitForListenAddresses() throws InterruptedException {
+    long backoffNanos = 0;
+    do {
+      try {
+        node = ListenAddresses.resolveAddresses(node, reloader.getCluster().usesTls());
+        return true;
+      } catch (UnknownHostException e) {
+        backoffNanos = Timing.FAULT_BACKOFF.getNextDelayNanos(backoffNanos);
+        LOG.warn(
+            "An address of node={} does not resolve; retrying in backoffMillis={}: {}",
+            node.id(),
+            NANOSECONDS.toMillis(backoffNanos),
+            e.getMessage());
+      }
+    } while (!stopRequest.await(backoffNanos, NANOSECONDS));
+    return false;
+  }
+
+  private InetSocketAddress getListenAddress() {
+    Address address = requireNonNull(node.listenAddress());
+    return new InetSocketAddress(address.host(), address.port());
   }
 
   /**
@@ -225,7 +254,7 @@ public final class NodeServer {
       if (!node.hasRole(Role.GATEWAY)) {
         host.refuseClients();
       }
-      host.listen(listenAddress, getMaxConnectionCount());
+      host.listen(getListenAddress(), getMaxConnectionCount());
       host.execute(() -> startRoles(host, disk));
       host.getTermination().get();
       return null;

@@ -4,11 +4,13 @@ import static io.sealstore.systemtest.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.tools.admin.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +58,38 @@ class NodeResourcesTest {
 
       assertThat(Files.readString(Path.of("/proc/" + node.pid() + "/maps")))
           .contains("libzstd-jni", "libnetty_transport_native_epoll");
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void waitsUntilOwnHostNameResolves() throws Exception {
+    Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
+    Path nodeFile =
+        Files.writeString(
+            directory.resolve("named.toml"),
+            Files.readString(clusterFile).replace("127.0.0.1", "db"));
+    command
+        .command(
+            command.command().getFirst(),
+            "server",
+            "--config=" + nodeFile,
+            "--node=node-1",
+            "--insecure")
+        .environment()
+        .put("SEALSTORE_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
+    Process node = command.start();
+    try {
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () ->
+              Files.readString(directory.resolve("node.log")).contains("does not resolve")
+                  ? Optional.empty()
+                  : Optional.of("the node has not reported its lookup"));
+      Files.writeString(hosts, "127.0.0.1 localhost db\n");
+
+      runCommand("bootstrap", "--config", clusterFile).assertSuccess();
     } finally {
       node.destroyForcibly().waitFor();
     }

@@ -1,6 +1,7 @@
 package io.sealstore.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.codec.MessageCodec;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -31,14 +33,24 @@ import java.util.function.Supplier;
 public final class AdminClient implements AutoCloseable {
   private record Call(String nodeId, Peer peer, CompletableFuture<Message> reply) {}
 
+  /** A system resolver turns to its second and third name server after 5 s each. */
+  private static final long LOOKUP_TIMEOUT_SECONDS = 15;
+
   private final EventLoopGroup eventLoops = EventLoops.createGroup("sealstore-admin", 1);
   private final NetworkHost host;
   private final Environment environment;
   private final Map<Long, Call> callsByRequestId = new HashMap<>();
+  private final Map<String, CompletableFuture<Boolean>> firstLookupsByName =
+      new ConcurrentHashMap<>();
   private volatile long lastLogId = LogIds.NONE;
 
   public AdminClient(ClusterAddresses cluster) {
+    this(cluster, HostResolver.SYSTEM);
+  }
+
+  AdminClient(ClusterAddresses cluster, HostResolver resolver) {
     host = new NetworkHost(eventLoops.next(), "(admin)", cluster);
+    host.resolver = resolver;
     environment = host.getEnvironment();
     for (Class<?> type : MessageCodec.getMessageTypes()) {
       if (AdminMessage.class.isAssignableFrom(type)) {
@@ -61,22 +73,26 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Sends the request once. The result fails with an {@link IOException} if the connection fails,
-   * {@code timeout} passes, or the node answers with an {@link AdminFailure}.
+   * {@code timeout} passes, or the node answers with an {@link AdminFailure}. The timeout starts
+   * after the first lookup of the node's host name, so that a slow name server does not make the
+   * node seem down.
    *
    * @param requestFactory creates the request from its request id
    */
   public <R extends Message> CompletableFuture<R> sendRequest(
       String nodeId, LongFunction<Message> requestFactory, Class<R> replyType, Duration timeout) {
     var reply = new CompletableFuture<Message>();
-    host.execute(() -> {
-      long requestId = environment.createRequestId();
-      Peer peer = environment.getPeer(nodeId);
-      callsByRequestId.put(requestId, new Call(nodeId, peer, reply));
-      peer.send(requestFactory.apply(requestId));
-      String detail = peer + " did not reply within timeoutMillis=" + timeout.toMillis();
-      environment.schedule(
-          timeout.toNanos(), () -> failCall(requestId, new SocketTimeoutException(detail)));
-    });
+    Runnable sender =
+        () -> {
+          long requestId = environment.createRequestId();
+          Peer peer = environment.getPeer(nodeId);
+          callsByRequestId.put(requestId, new Call(nodeId, peer, reply));
+          peer.send(requestFactory.apply(requestId));
+          String detail = peer + " did not reply within timeoutMillis=" + timeout.toMillis();
+          environment.schedule(
+              timeout.toNanos(), () -> failCall(requestId, new SocketTimeoutException(detail)));
+        };
+    var unused = startFirstLookup(nodeId).thenRun(() -> host.execute(sender));
     return reply.thenApply(replyType::cast);
   }
 
@@ -133,6 +149,21 @@ public final class AdminClient implements AutoCloseable {
   public void close() {
     host.close();
     EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
+  }
+
+  /** Later lookups cannot delay a connection, because the resolver keeps the last addresses. */
+  private CompletableFuture<Boolean> startFirstLookup(String nodeId) {
+    InetSocketAddress address = host.findAddress(nodeId);
+    if (address == null || !HostResolver.hasHostName(address)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return firstLookupsByName.computeIfAbsent(
+        address.getHostString(),
+        name -> {
+          var lookup = new CompletableFuture<Boolean>();
+          host.resolver.resolveName(name, unused -> lookup.complete(true));
+          return lookup.completeOnTimeout(true, LOOKUP_TIMEOUT_SECONDS, SECONDS);
+        });
   }
 
   private void handleReply(Peer sender, AdminMessage reply) {

@@ -2,8 +2,10 @@ package io.sealstore.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +40,11 @@ final class HostResolver {
   HostResolver(NameService nameService, long refreshTimeoutMillis) {
     this.nameService = nameService;
     this.refreshTimeoutMillis = refreshTimeoutMillis;
+  }
+
+  static boolean hasHostName(InetSocketAddress address) {
+    return address.isUnresolved()
+        && NetUtil.createByteArrayFromIpAddressString(address.getHostString()) == null;
   }
 
   /** Calls {@code onResult} on any thread, with no address if {@code name} has never resolved. */

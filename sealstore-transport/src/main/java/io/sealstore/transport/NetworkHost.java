@@ -48,6 +48,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final TransportCounters counters;
   final EventBatcher batcher;
   final @Nullable TrustMonitor trustMonitor;
+  HostResolver resolver = HostResolver.SYSTEM;
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;

@@ -3,7 +3,6 @@ package io.sealstore.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.NetUtil;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.Access;
@@ -117,13 +116,13 @@ final class OutboundPeer extends SocketPeer {
       openConnection(address);
       return;
     }
-    if (NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
+    if (!HostResolver.hasHostName(address)) {
       openConnection(new InetSocketAddress(address.getHostString(), address.getPort()));
       return;
     }
     int index = host.addressIndexesByNodeId.computeIfAbsent(nodeId, unused -> 0);
     addressIndex = index;
-    HostResolver.SYSTEM.resolveName(
+    host.resolver.resolveName(
         address.getHostString(),
         results -> {
           InetSocketAddress remoteAddress =

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdminClientTest {
@@ -39,6 +42,35 @@ class AdminClientTest {
                 .get(TIMEOUT_SECONDS, SECONDS);
 
         assertThat(replies).extracting(CheckpointReply::trimOffset).containsExactly(7L);
+      }
+    }
+  }
+
+  @Test
+  void startsTimeoutAfterSlowLookup() throws Exception {
+    Duration timeout = Duration.ofSeconds(2);
+    var resolver =
+        new HostResolver(
+            unused -> {
+              new CompletableFuture<Boolean>().completeOnTimeout(true, 3, SECONDS).join();
+              return new InetAddress[] {InetAddress.getLoopbackAddress()};
+            },
+            /* refreshTimeoutMillis= */ 50);
+    try (var fixture = new HostFixture()) {
+      NetworkHost node = fixture.createHost("node", CLUSTER_ID, ANY_PORT).host;
+      node.getEnvironment()
+          .addMessageHandler(
+              CheckpointRequest.class,
+              (sender, request) -> sender.send(new CheckpointReply(request.requestId(), 7)));
+      var addresses =
+          Map.of("node", InetSocketAddress.createUnresolved("db", node.listen(ANY_PORT).getPort()));
+
+      try (var client =
+          new AdminClient(new ClusterAddresses(CLUSTER_ID, addresses, null), resolver)) {
+        var reply =
+            client.sendRequest("node", CheckpointRequest::new, CheckpointReply.class, timeout);
+
+        assertThat(reply.get(TIMEOUT_SECONDS, SECONDS).trimOffset()).isEqualTo(7);
       }
     }
   }
