@@ -8,7 +8,13 @@ public final class Invariants {
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a new dependency.
   public static void checkInvariant(boolean holds, String format, Object... values) {
     if (!holds) {
-      throw new IllegalStateException("Violated invariant: " + format.formatted(values));
+      throw createViolation(format, values);
     }
+  }
+
+  /** For a check on a hot path, which must not box {@code values} while it holds. */
+  @SuppressWarnings("AnnotateFormatMethod")
+  public static IllegalStateException createViolation(String format, Object... values) {
+    return new IllegalStateException("Violated invariant: " + format.formatted(values));
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 import static io.sealstore.transaction.store.TreeNodes.NOT_DELETED;
 import static io.sealstore.transaction.store.TreeNodes.allocateNode;
@@ -67,7 +68,7 @@ final class OrderedIndex {
 
   /** Replaces the record of {@code key}, which must still be readable, with {@code record}. */
   static void replaceRecord(long node, KeySlice key, long record) {
-    int index = findFloor(node, key);
+    int index = findEntry(node, key);
     if (getHeight(node) == 0) {
       setRecord(node, index, record);
     } else {
@@ -81,7 +82,7 @@ final class OrderedIndex {
   static void clearDeletePositions(long node, KeySlice key) {
     setDeletePosition(node, NOT_DELETED);
     if (getHeight(node) > 0) {
-      clearDeletePositions(getChild(node, findFloor(node, key)), key);
+      clearDeletePositions(getChild(node, findEntry(node, key)), key);
     }
   }
 
@@ -145,6 +146,15 @@ final class OrderedIndex {
       markIfDeleted(node);
     }
     return true;
+  }
+
+  /** Returns the entry that is or leads to the record of {@code key}, which must be in the tree. */
+  private static int findEntry(long node, KeySlice key) {
+    int index = findFloor(node, key);
+    if (index < 0 || (getHeight(node) == 0 && key.compareSortKey(getRecord(node, index)) != 0)) {
+      throw createViolation("a tree has lost the record of indexHash=%x", key.indexHash);
+    }
+    return index;
   }
 
   private static void markIfDeleted(long node) {
@@ -213,7 +223,7 @@ final class OrderedIndex {
   }
 
   private void removeBelow(long node, KeySlice key) {
-    int index = findFloor(node, key);
+    int index = findEntry(node, key);
     if (getHeight(node) == 0) {
       removeEntry(node, index);
       return;

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
 import static io.sealstore.transaction.store.HashIndex.findNextSlot;
 import static io.sealstore.transaction.store.HashIndex.getBlock;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
@@ -225,7 +226,7 @@ final class RecordIndex {
 
   /** Writes {@code key} into {@code record}, which replaces its block, and frees that block. */
   void replaceRecord(KeySlice key, long record) {
-    long slot = findRecordSlot(key);
+    long slot = requireSlot(findRecordSlot(key), key);
     long oldRecord = getBlock(slot);
     long header = key.hasSortKey() ? Records.getPartitionHeader(oldRecord) : NULL;
     Records.writeKey(record, key, header);
@@ -275,6 +276,13 @@ final class RecordIndex {
     return findMatch(firstSlot, key, /* isHeader= */ true);
   }
 
+  private static long requireSlot(long slot, KeySlice key) {
+    if (slot == NULL) {
+      throw createViolation("the index has lost a block of indexHash=%x", key.indexHash);
+    }
+    return slot;
+  }
+
   private static long findMatch(long firstSlot, KeySlice key, boolean isHeader) {
     for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
       long block = getBlock(slot);
@@ -305,7 +313,7 @@ final class RecordIndex {
   }
 
   private void removeFromPartition(KeySlice key) {
-    long slot = findHeaderSlot(key);
+    long slot = requireSlot(findHeaderSlot(key), key);
     long header = getBlock(slot);
     long root = orderedIndex.removeRecord(getRoot(header), key);
     if (root == NULL) {

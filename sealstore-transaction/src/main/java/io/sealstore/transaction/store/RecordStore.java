@@ -381,6 +381,10 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return index;
   }
 
+  SlabAllocator getRecordAllocator() {
+    return recordAllocator;
+  }
+
   UndoLog getUndoLog() {
     return undoLog;
   }

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.protocol.BucketRange;
@@ -111,6 +113,9 @@ final class RecordTotals {
     long bytesDelta = sign * (key.getSize() + valueSize);
     recordCount += sign;
     dataBytes += bytesDelta;
+    if ((recordCount | dataBytes) < 0) {
+      throw createViolation("recordCount=%d or dataBytes=%d is negative", recordCount, dataBytes);
+    }
     if (pendingEnd == pendingChanges.length) {
       applyPendingChanges();
     }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 import static io.sealstore.transaction.store.NativeMemory.getInt;
 import static io.sealstore.transaction.store.NativeMemory.getLong;
@@ -119,6 +120,14 @@ final class SlabAllocator {
     SizeClass sizeClass = sizeClasses[getClassIndex(blockBytes)];
     long page = block & -pageBytes;
     int liveCount = getInt(page + LIVE_COUNT);
+    int offset = (int) (block - page);
+    if (liveCount <= 0
+        || offset >= getInt(page + UNUSED_OFFSET)
+        || (offset - PAGE_HEADER_BYTES) % blockBytes != 0) {
+      throw createViolation(
+          "offset=%d of a page with liveCount=%d is no block of blockBytes=%d",
+          offset, liveCount, blockBytes);
+    }
     if (liveCount == sizeClass.blocksPerPage) {
       linkPage(page, sizeClass);
     }

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+import static io.sealstore.log.Invariants.createViolation;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 import static io.sealstore.transaction.store.NativeMemory.getInt;
 import static io.sealstore.transaction.store.NativeMemory.getLong;
@@ -12,7 +14,7 @@ import java.util.SplittableRandom;
  *
  * <p>The horizon is the highest position at which a discarded version was overwritten. A reader at
  * a snapshot at or above it follows only references to versions that were overwritten after the
- * snapshot. Those are all still here, so a stale reference is never followed and needs no check.
+ * snapshot. Those are all still here, so a stale reference is never followed.
  *
  * <p>Versions fill a segment from its start. The locators of the tombstones that were written
  * meanwhile fill it from its end, and those tombstones are freed with the segment.
@@ -240,7 +242,11 @@ final class UndoLog {
 
   private long getAddress(int reference) {
     long offset = (long) (reference & ((1 << offsetBits) - 1)) << ALIGNMENT_BITS;
-    return segments[reference >>> offsetBits].address + offset;
+    Segment segment = segments[reference >>> offsetBits];
+    if (offset >= segment.versionsEnd) {
+      throw createViolation("reference=%d is discarded at horizon=%d", reference, horizon);
+    }
+    return segment.address + offset;
   }
 
   /** Returns whether the version that {@code version} replaced is retained. */
@@ -312,6 +318,8 @@ final class UndoLog {
   }
 
   private Segment addSegment(int newSegmentBytes) {
+    checkInvariant(
+        segmentCount < segments.length, "all segmentCount=%d segments are in use", segmentCount);
     newestIndex = (newestIndex + 1) % segments.length;
     segmentCount++;
     sizeBytes += newSegmentBytes;
@@ -338,6 +346,7 @@ final class UndoLog {
     sizeBytes -= segment.sizeBytes + segment.tombstoneBytes;
     tombstoneBytes -= segment.tombstoneBytes;
     segment.tombstoneBytes = 0;
+    segment.versionsEnd = 0;
     segmentCount--;
     oldestIndex = (oldestIndex + 1) % segments.length;
   }

@@ -75,6 +75,7 @@ class ExpiryModelTest {
         store.discardSnapshotsBelow(drawPosition(position));
         store.reclaimMemory();
         checkCheckpoint();
+        StoreInvariants.checkStore(store);
       }
       long snapshot = drawPosition(position + 1) | 1;
       long pinId = random.nextInt(3);

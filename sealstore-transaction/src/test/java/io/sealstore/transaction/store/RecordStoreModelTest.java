@@ -48,6 +48,7 @@ class RecordStoreModelTest {
 
   @AfterEach
   void closeStore() {
+    StoreInvariants.checkStore(store);
     store.close();
   }
 
@@ -75,6 +76,9 @@ class RecordStoreModelTest {
       }
       checkScan(snapshot);
       checkReadSet(snapshot);
+      if (round % 50 == 0) {
+        StoreInvariants.checkStore(store);
+      }
     }
     assertThat(store.getHorizon()).isPositive();
     assertThat(store.getRecordCount()).isEqualTo(model.formatRecords(position).size());
