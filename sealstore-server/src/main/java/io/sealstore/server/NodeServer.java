@@ -59,13 +59,18 @@ public final class NodeServer {
 
   private static final int MIN_IO_THREAD_CPU_COUNT = 4;
 
+  /** Read once, so that an incarnation that starts while the limit is lowered does not keep it. */
+  private static final long MAX_DESCRIPTOR_COUNT =
+      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+          .getMaxFileDescriptorCount();
+
   private final ClusterAddresses addresses;
   private final Path dataDirectory;
   private final BiConsumer<NodeContext, Disk> roleStarter;
   private final ProcessMetrics processMetrics = new ProcessMetrics();
   private final PauseTracer pauseTracer = new PauseTracer();
   private final HttpLimits httpLimits =
-      HttpLimits.ofResources(Runtime.getRuntime().maxMemory(), getDescriptorCount() / 4);
+      HttpLimits.ofResources(Runtime.getRuntime().maxMemory(), MAX_DESCRIPTOR_COUNT / 4);
   private final ConfigReloader reloader;
   private final CountDownLatch stopRequest = new CountDownLatch(1);
   private volatile Runnable gracefulStopTask = () -> {};
@@ -280,14 +285,9 @@ public final class NodeServer {
         : new HttpService(reloader::getConfig, addresses.credentials(), node, address, httpLimits);
   }
 
-  private static long getDescriptorCount() {
-    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-        .getMaxFileDescriptorCount();
-  }
-
   /** Returns whether file descriptors are reserved for a warm-up, which may run only then. */
   public static boolean hasWarmUpDescriptors() {
-    return getDescriptorCount() >= MIN_WARM_UP_DESCRIPTOR_LIMIT;
+    return MAX_DESCRIPTOR_COUNT >= MIN_WARM_UP_DESCRIPTOR_LIMIT;
   }
 
   /**
@@ -295,7 +295,7 @@ public final class NodeServer {
    */
   private long getMaxConnectionCount() {
     long descriptorCount =
-        getDescriptorCount()
+        MAX_DESCRIPTOR_COUNT
             - httpLimits.maxConnectionCount()
             - (hasWarmUpDescriptors() ? WARM_UP_DESCRIPTOR_COUNT : 0);
     return Math.max(

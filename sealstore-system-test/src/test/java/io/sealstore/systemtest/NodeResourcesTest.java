@@ -96,6 +96,28 @@ class NodeResourcesTest {
   }
 
   @Test
+  void acceptsConnectionsAfterRestartOfIncarnationWithFewDescriptors() throws Exception {
+    Process node = command.start();
+    try {
+      runCommand("bootstrap", "--config", clusterFile).assertSuccess();
+      limitDescriptors(node, 10);
+      // The scrubber cannot open the log file.
+      WarmUpTest.waitForLogMessage(directory.resolve("node.log"), "Incarnation failed");
+      limitDescriptors(node, 200);
+
+      runCommand("checkpoint", "--config", clusterFile).assertSuccess();
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  private static void limitDescriptors(Process process, int count) throws Exception {
+    var prlimit =
+        new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--nofile=" + count + ":");
+    assertThat(prlimit.start().waitFor()).isZero();
+  }
+
+  @Test
   void appliesJavaOptionsOnSeveralLines() throws Exception {
     command
         .command(command.command().getFirst(), "--version")

@@ -63,7 +63,7 @@ class WarmUpTest {
     }
   }
 
-  private static void waitForLogMessage(Path logFile, String message)
+  static void waitForLogMessage(Path logFile, String message)
       throws IOException, InterruptedException {
     Polling.waitUntil(
         ProcessCluster.TIMEOUT,
