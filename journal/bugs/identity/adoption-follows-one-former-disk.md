@@ -21,7 +21,7 @@ of any stored layout, because the former cluster can have had a lower one.
 
 The remedy for a contradiction was to create an empty directory. With equal data paths that has no report, so the remedy is now `--lost`.
 
-**What remains.** A former spare that contradicts nothing is adopted. If it had released more of an epoch than the current log has, its node exits with "acknowledged commits are lost", although none is.
-The other nodes serve all commits, and the remedy in that message, an empty directory, is right.
+**Fixed later.** A former spare that contradicts nothing is adopted. If it had released more of an epoch than the current log has, its node exited with "acknowledged commits are lost", although none was.
+An unproven directory now loses its released offset too, in the state and in each copy of the progress files (`discardsReleasedOffsetOfFormerSpare`).
 
 **Tests.** `FormerDiskUpgradeScenarioTest.refusesHigherFormerLayoutOfOtherHosts`, and in `AdoptionTest`, `givesSameLogIdOnHostsThatExchangeReports` and `refusesReportsFromBeforeLastRunOfNodes`.

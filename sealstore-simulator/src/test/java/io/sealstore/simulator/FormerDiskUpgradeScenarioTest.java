@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.log.disk.IncompatibleDiskException;
-import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +45,35 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     assertThat(cluster.getNodes())
         .allMatch(node -> node.getHealth().storage().trimOffset() < RECORD_COUNT);
     checkRecords(cluster);
+  }
+
+  /** The current log has ended its first epoch below the offsets that the former one released. */
+  @Test
+  void discardsReleasedOffsetOfFormerSpare() throws IOException {
+    createUntrimmedCluster();
+    runFormerLog(/* epochCount= */ 1);
+    cluster.putRecords(FormerLogs.TABLE, 4 * RECORD_COUNT);
+    cluster.trimLog(RECORD_COUNT);
+    SimulatedNode spare = cluster.getNode("storage-0");
+    spare.kill();
+    spare.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    keepFormerDirectories(spare.getId());
+    SimulatedDirectory former = formerDirectories.get(spare);
+    // Its entries have been trimmed, or they would contradict those of the current log.
+    former.listFiles().stream()
+        .filter(name -> name.contains(".log"))
+        .forEach(name -> former.removeFile(name::equals));
+    runCurrentLog();
+    removeMember(spare.getId());
+    cluster.advanceEpoch();
+    cluster.putRecords("other", 10 * RECORD_COUNT);
+    mountFormerDirectories();
+
+    cluster.adoptDirectories();
+
+    checkRecords(cluster);
+    assertThat(hasOpenedDisk(spare)).isTrue();
   }
 
   /** Version 0.3.0 gave both logs the same id. */
@@ -210,7 +239,10 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
   void refusesFormerEntriesWithoutOwnerFilesAndState() throws IOException {
     runFormerLog(/* epochCount= */ 1);
     copyDirectories("storage-0");
-    formerDirectories.values().forEach(UpgradeScenario::removeLogId);
+    for (SimulatedDirectory directory : formerDirectories.values()) {
+      removeLogId(directory);
+      UpgradedCluster.removeLogIdsOfGroups(directory);
+    }
     runCurrentLog();
     cluster.advanceEpoch();
     formerDirectories.forEach(SimulatedNode::replaceDirectory);
@@ -219,6 +251,22 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
 
     assertThat(formerDirectories.keySet()).noneMatch(UpgradeScenario::hasOpenedDisk);
     assertThat(cluster.getNode("storage-0").getDirectory().listFiles()).doesNotContain("owner");
+    emptyFormerDirectories();
+    checkRecords(cluster);
+  }
+
+  @Test
+  void refusesFormerEntriesThatOnlyTheirGroupsIdentify() {
+    runFormerLog(/* epochCount= */ 1);
+    copyDirectories("storage-0");
+    formerDirectories.values().forEach(UpgradeScenario::removeLogId);
+    runCurrentLog();
+    formerDirectories.forEach(SimulatedNode::replaceDirectory);
+
+    startFormerNodes();
+
+    assertThat(simulation.getPathCounts()).containsKey("node_failed_incarnations");
+    assertThat(cluster.getLayout().hasNode("storage-0")).isFalse();
     emptyFormerDirectories();
     checkRecords(cluster);
   }

@@ -42,6 +42,18 @@ class UnreadableStateScenarioTest {
   }
 
   @Test
+  void repairsReplicaWithoutOwnerFilesAndState() {
+    SimulatedNode node = cluster.getNode("storage-0");
+    node.kill();
+    UpgradeScenario.removeLogId(node.getDirectory());
+    node.start();
+
+    cluster.pollUntil(
+        "the replica has rejoined", () -> node.getHealth().storage().repairedEpoch() > 1);
+    assertRecovery();
+  }
+
+  @Test
   void keepsFilesOfTwoReplicasUntilErrorEnds() {
     assertFilesAreKeptUntilErrorEnds(List.of("storage-0", "storage-1"));
   }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.log.disk.IncompatibleDiskException;
-import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.server.upgrade.AdoptionPlan;

@@ -6,6 +6,7 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.layout.paxos.AcceptorState;
@@ -14,6 +15,7 @@ import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
@@ -29,6 +31,7 @@ import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.Simulation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * A simulated cluster whose data directories can lose their log id, as those of version 0.2.0 lack
@@ -265,6 +269,7 @@ final class UpgradedCluster implements AutoCloseable {
   private static void convertDirectory(Directory directory, DiskOwner owner) throws IOException {
     directory.deleteFile("owner");
     directory.deleteFile("owner.copy");
+    removeLogIdsOfGroups(directory);
     var storage = StoredState.createFile(owner).read(directory);
     if (storage.isPresent()) {
       new StateFile<>("storage.state", StorageState.class, 2, owner)
@@ -282,6 +287,31 @@ final class UpgradedCluster implements AutoCloseable {
                   state.promisedBallot(),
                   state.acceptedBallot(),
                   convertLayout(state.acceptedLayout())));
+    }
+  }
+
+  /** Shortens the first record of each group to its summary, as before format version 4. */
+  static void removeLogIdsOfGroups(Directory directory) throws IOException {
+    int headerBytes = 32;
+    int summaryBytes = 48;
+    for (String name :
+        directory.listFiles().stream().filter(name -> name.endsWith(".log")).toList()) {
+      try (DiskFile file = directory.openFile(name)) {
+        ByteBuffer bytes = Entries.wrap(new byte[Math.toIntExact(file.getSize())]);
+        file.read(bytes, 0);
+        long salt = Long.parseLong(name.substring(name.indexOf('-') + 1, name.indexOf('.')), 16);
+        for (int index = 0; index + headerBytes < bytes.limit(); index += Long.BYTES) {
+          if (bytes.getLong(index) == salt && bytes.getLong(index + 8) == -1) {
+            var checksum = new CRC32C();
+            checksum.update(bytes.putInt(index + 24, summaryBytes).slice(index, 28));
+            checksum.update(bytes.slice(index + headerBytes, summaryBytes));
+            file.write(
+                bytes.putInt(index + 28, (int) checksum.getValue()).slice(index, headerBytes),
+                index);
+          }
+        }
+        file.sync();
+      }
     }
   }
 

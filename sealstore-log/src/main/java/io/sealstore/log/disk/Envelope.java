@@ -50,6 +50,15 @@ public final class Envelope<T extends Record> {
     return new Envelope<>(version, owner, decoders);
   }
 
+  /** Returns an envelope that also decodes the versions from {@code firstVersion} on as its own. */
+  public Envelope<T> withSameTypeSince(int firstVersion) {
+    var decoders = new TreeMap<>(decodersByVersion);
+    for (int earlierVersion = firstVersion; earlierVersion < version; earlierVersion++) {
+      decoders.put(earlierVersion, decoders.get(version));
+    }
+    return new Envelope<>(version, owner, decoders);
+  }
+
   public byte[] encode(T value) {
     byte[] body = RecordCodec.encode(new Body(owner, RecordCodec.encode(value)));
     ByteBuffer output = Entries.wrap(new byte[PREFIX_BYTES + body.length]);

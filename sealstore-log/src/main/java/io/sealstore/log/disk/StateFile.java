@@ -23,25 +23,6 @@ public final class StateFile<T extends Record> {
 
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
-  /** The rest of the device is readable. */
-  public static final class UnreadableFileException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    private final String fileName;
-
-    private UnreadableFileException(String fileName, IOException cause) {
-      super(
-          "file=%s is unreadable: %s. If that lasts and the other members are intact, delete it; the disk then counts as an old one"
-              .formatted(fileName, cause.getMessage()),
-          cause);
-      this.fileName = fileName;
-    }
-
-    public String getFileName() {
-      return fileName;
-    }
-  }
-
   private final String name;
   private final Envelope<T> envelope;
   private final boolean hasSecondCopy;
@@ -120,7 +101,7 @@ public final class StateFile<T extends Record> {
         return copy.get();
       }
       DeviceCheck.checkDevice(directory, e);
-      throw new UnreadableFileException(name, e);
+      throw new UnreadableFileException(name, name, e, this::delete);
     }
     return envelope.decode(name, contents).isPresent()
         ? contents

@@ -3,7 +3,6 @@ package io.sealstore.log.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
-import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.EntryIndex;
 import io.sealstore.log.storage.file.EntryLocation;
@@ -13,8 +12,6 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +135,7 @@ final class LogScrubber {
     isReading = true;
     disk.submit(
         Disk.Queue.BACKGROUND,
-        directory -> findDamage(directory, locations),
+        directory -> reader.findDamagedEntries(directory, locations),
         damagedLocations -> {
           damagedLocations.forEach(log::handleDamage);
           isReading = false;
@@ -159,17 +156,5 @@ final class LogScrubber {
     return Math.max(
         settings.scrubBytesPerSecond(),
         Math.min(log.getStoredBytes() / MAX_SCAN_SECONDS, settings.repairBytesPerSecond()));
-  }
-
-  private List<EntryLocation> findDamage(Directory directory, List<EntryLocation> locations)
-      throws IOException {
-    List<EntryLocation> damagedLocations = new ArrayList<>();
-    EntryReader.Cursor cursor = reader.openCursor(directory, locations);
-    for (EntryLocation location : locations) {
-      if (cursor.readNextEntry() == null) {
-        damagedLocations.add(location);
-      }
-    }
-    return damagedLocations;
   }
 }

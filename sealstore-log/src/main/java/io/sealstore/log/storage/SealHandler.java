@@ -58,7 +58,7 @@ final class SealHandler {
 
   private void handleStartRecordQuery(Peer sender, StartRecordQuery query) {
     Layout layout = releases.getLayout();
-    long[] startRecords = log.getDurableState().getStartIncarnations(query.epoch());
+    long[] startRecords = log.getStartIncarnations(query.epoch());
     sender.send(
         query.epoch() < layout.epoch()
             ? new NewLayout(layout)
@@ -100,7 +100,7 @@ final class SealHandler {
     return new Sealed(
         seal.requestId(),
         environment.getSelf(),
-        state.getStartIncarnations(epoch),
+        log.getStartIncarnations(epoch),
         Math.max(knownEpoch, Math.max(index.getHighestEpoch(), lostEntryBound.epoch())),
         index.getTrimOffset(),
         state.releasedEnd().getOffsetIn(epoch),

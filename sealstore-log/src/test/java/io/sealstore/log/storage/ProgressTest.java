@@ -4,13 +4,16 @@ import static io.sealstore.log.storage.StorageFixture.SETTINGS;
 import static io.sealstore.log.storage.StorageFixture.createEntry;
 import static io.sealstore.log.storage.StorageFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.log.MemoryDirectory;
 import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -116,8 +119,40 @@ class ProgressTest {
     Node member = writeLastGroupAndDamageItsSummary();
     member.disk.openFile(member.disk.listLogFiles().getFirst()).unreadablePosition =
         LAST_GROUP_POSITION;
+    fixture.discardsUnreadableContents = true;
 
     assertThat(member.restart().sealEpoch(1).hasStartRecord(member.getSelf())).isFalse();
+  }
+
+  @Test
+  void losesNothingToTransientReadErrorOfLastGroupWhoseOnlySummaryIsDamaged() {
+    Node member = writeLastGroupAndDamageItsSummary();
+    var logFile = member.disk.openFile(member.disk.listLogFiles().getFirst());
+    logFile.unreadablePosition = LAST_GROUP_POSITION;
+    assertThatThrownBy(member::restart).hasCauseInstanceOf(UnreadableFileException.class);
+
+    logFile.unreadablePosition = -1;
+
+    Sealed sealed = member.restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 5);
+    assertThat(sealed.hasStartRecord(member.getSelf())).isTrue();
+  }
+
+  @Test
+  void hasStartRecordAgainOnceMarkerIsReadable() {
+    node.deliver(new WriteMarkers(1, new long[] {1}));
+    fixture.runFor(1);
+    var logFile = node.disk.openFile(node.disk.listLogFiles().getFirst());
+    logFile.unreadablePosition = Directory.BLOCK_BYTES;
+    Node restarted = node.restart().restart();
+    assertThat(restarted.sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
+
+    logFile.unreadablePosition = -1;
+    fixture.runFor(1000);
+
+    Sealed sealed = restarted.sealEpoch(1);
+    assertThat(sealed.markerOffsets()).containsExactly(1);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.sealstore.log.MemoryDirectory;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -131,6 +132,17 @@ final class StorageFixture {
           () -> {
             try {
               onCompletion.accept(task.run(disk));
+            } catch (UnreadableFileException e) {
+              if (!discardsUnreadableContents) {
+                throw new UncheckedIOException(e);
+              }
+              submit(
+                  queue,
+                  directory -> {
+                    e.discardContents(directory);
+                    return task.run(directory);
+                  },
+                  onCompletion);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
@@ -224,6 +236,9 @@ final class StorageFixture {
 
   /** If false, an exception that ends an incarnation also fails the test. */
   boolean expectsFailure;
+
+  /** Acts as a node that has learned that the other members are intact. */
+  boolean discardsUnreadableContents;
 
   private final Map<String, Node> nodes = new HashMap<>();
   private final PriorityQueue<Event> events =

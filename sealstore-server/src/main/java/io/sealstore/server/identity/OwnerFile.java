@@ -4,7 +4,7 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
-import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.EntryFingerprints;
 import io.sealstore.log.storage.file.StoredState;
@@ -121,6 +121,9 @@ public final class OwnerFile {
       return LogIds.LEGACY;
     }
     EntryFingerprints entries = EntryFingerprints.readDirectory(directory, owner);
+    if (entries.logId() != LogIds.NONE) {
+      return entries.logId();
+    }
     boolean mayHoldEntries =
         entries.highestEpoch() > 0 || (entries.hasReadError() && !isMarkedEmpty);
     return mayHoldEntries ? LogIds.LEGACY : LogIds.NONE;

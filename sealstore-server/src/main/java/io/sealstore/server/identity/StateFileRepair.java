@@ -2,7 +2,7 @@ package io.sealstore.server.identity;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
-import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Group;
@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats the task that loads a role's state file while that file is unreadable. The error can be
- * transient and affect other nodes too, so the file is deleted only once other nodes have shown
+ * Repeats the task that loads a role's files while one that it needs is unreadable. The error can
+ * be transient and affect other nodes too, so the file is given up only once other nodes have shown
  * that the cluster can do without it (rule 4). The disk then counts as an old one.
  *
  * <p>A node reports only while its own file is loaded, and counts only reports from after its first
@@ -73,13 +73,12 @@ final class StateFileRepair implements Disk {
   private void handleReadError(UnreadableFileException error, Runnable retry) {
     Layout layout = context.layouts().getLayout();
     if (layout.isBootstrapped() && isFileDispensable(layout)) {
-      String name = error.getFileName();
-      LOG.warn("Deleting the unreadable file={}; the disk will be repaired from other nodes", name);
+      LOG.warn("Giving up an unreadable file; the disk will be repaired from other nodes", error);
       disk.submit(
           stateQueue,
           directory -> {
-            directory.deleteFile(name);
-            return name;
+            error.discardContents(directory);
+            return error;
           },
           _ -> retry.run());
     } else {

@@ -7,6 +7,7 @@ import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.EntryFingerprints.Location;
+import io.sealstore.log.storage.file.ProgressFile;
 import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
@@ -86,9 +87,12 @@ public final class AdoptionPlan {
     boolean isProven = provenNodeIds.contains(report.getNodeId());
     // The disk can be full. The roles allocate their reserves again.
     ReserveFile.releaseAll(directory);
+    if (!isProven) {
+      new ProgressFile(report.owner()).clearReleasedEnd(directory);
+    }
     StateFile<StoredState> storageFile = StoredState.createFile(report.owner());
     if (storageFile.read(directory).isPresent()) {
-      StoredState storage = isProven ? report.storage() : report.storage().withoutTrim();
+      StoredState storage = isProven ? report.storage() : report.storage().withoutOffsets();
       storageFile.write(directory, storage.withLogId(logId));
     }
     StateFile<AcceptorState> layoutFile = AcceptorState.createFile(report.owner());

@@ -12,7 +12,7 @@ import java.util.Optional;
 /** A directory with one {@link DirectoryReport} per node, which is copied between hosts. */
 record ReportFiles(Path directory) {
   /** Reports are temporary, so no earlier version is read. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Keeps an outdated report, as the only sign that those of the other hosts are outdated too. */
   void writeReport(DirectoryReport report) throws IOException {

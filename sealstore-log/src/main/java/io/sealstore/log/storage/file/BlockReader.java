@@ -7,6 +7,8 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,30 +19,49 @@ import org.slf4j.LoggerFactory;
 final class BlockReader {
   private static final Logger LOG = LoggerFactory.getLogger(BlockReader.class);
 
-  private BlockReader() {}
+  private final Directory directory;
+  private final Map<String, IOException> errorsByFileName = new TreeMap<>();
+
+  BlockReader(Directory directory) {
+    this.directory = directory;
+  }
+
+  Directory getDirectory() {
+    return directory;
+  }
+
+  /** Returns the first error of each file of which a read has failed. */
+  Map<String, IOException> getErrorsByFileName() {
+    return errorsByFileName;
+  }
 
   /**
    * Like {@link DiskFile#read}. After an I/O error, it reads each block by itself, and throws only
    * if the {@linkplain DeviceCheck whole device} is unreadable.
    */
-  static void readRange(Directory directory, DiskFile handle, ByteBuffer target, long position)
+  void readRange(String name, DiskFile handle, ByteBuffer target, long position)
       throws IOException {
     int startIndex = target.position();
     try {
       handle.read(target, position);
     } catch (IOException e) {
       DeviceCheck.checkDevice(directory, e);
-      LOG.warn("A read at position={} failed; unreadable blocks count as damaged", position, e);
+      LOG.warn(
+          "A read of file={} at position={} failed; unreadable blocks count as damaged",
+          name,
+          position,
+          e);
+      errorsByFileName.putIfAbsent(name, e);
       target.position(startIndex);
       readBlocks(handle, target, position);
       DeviceCheck.checkDevice(directory, e);
     }
   }
 
-  static byte[] readFile(Directory directory, String name) throws IOException {
+  byte[] readFile(String name) throws IOException {
     try (DiskFile handle = directory.openFile(name)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(handle.getSize()));
-      readRange(directory, handle, contents, 0);
+      readRange(name, handle, contents, 0);
       return contents.array();
     }
   }

@@ -20,15 +20,17 @@ final class DamageHandler {
   private final NodeContext context;
   private final Disk disk;
   private final EntryIndex index;
+  private final ReadRetry readRetry;
   private final List<LongConsumer> listeners = new ArrayList<>();
   private final Counter damageCount;
   private @Nullable LogFile lastDamagedFile;
   private boolean isEndingIncarnation;
 
-  DamageHandler(NodeContext context, Disk disk, EntryIndex index) {
+  DamageHandler(NodeContext context, Disk disk, EntryIndex index, ReadRetry readRetry) {
     this.context = context;
     this.disk = disk;
     this.index = index;
+    this.readRetry = readRetry;
     this.damageCount =
         context
             .environment()
@@ -59,6 +61,7 @@ final class DamageHandler {
       disk.submit(Disk.Queue.BACKGROUND, directory -> forceScan(directory, location), _ -> {});
     }
     index.removeEntry(location.epoch(), location.offset());
+    readRetry.addDroppedEntry(location);
     listeners.forEach(listener -> listener.accept(location.offset()));
   }
 

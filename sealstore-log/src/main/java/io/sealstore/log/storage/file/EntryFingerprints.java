@@ -4,6 +4,7 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.LogIds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -19,12 +20,14 @@ import java.util.zip.CRC32C;
  * position has one candidate entry in a log (rule 1), so these tell the directories of two logs
  * apart.
  *
+ * @param logId that the groups name: {@link LogIds#NONE} if none does, and {@link LogIds#LEGACY} if
+ *     they differ
  * @param highestEpoch of an entry or a marker, or 0
  * @param highestOffset likewise
  * @param hasReadError whether a failed read may have hidden entries that a later one finds
  */
 public record EntryFingerprints(
-    List<Range> ranges, long highestEpoch, long highestOffset, boolean hasReadError) {
+    List<Range> ranges, long logId, long highestEpoch, long highestOffset, boolean hasReadError) {
   /** A batch without records is smaller, and can be equal in two logs. A record has random ids. */
   private static final int MIN_UNIQUE_ENTRY_BYTES = 64;
 
@@ -51,11 +54,11 @@ public record EntryFingerprints(
    */
   public static EntryFingerprints readDirectory(Directory directory, DiskOwner owner)
       throws IOException {
-    var collector = new Collector();
+    var collector = new Collector(new BlockReader(directory));
     for (String name : directory.listFiles()) {
       Optional<LogFile> file = LogFile.parseName(name);
       if (file.isPresent()) {
-        ByteBuffer contents = collector.readFile(directory, name);
+        ByteBuffer contents = collector.readFile(name);
         var _ = LogFile.createHeaderEnvelope(owner).decode(name, contents.array());
         collector.addRecords(contents, file.get().salt());
       }
@@ -107,22 +110,22 @@ public record EntryFingerprints(
   }
 
   private static final class Collector {
+    private final BlockReader reader;
     private final Map<Location, LongStream.Builder> fingerprintsByStart =
         new TreeMap<>(
             Comparator.comparingLong(Location::epoch).thenComparingLong(Location::offset));
+    private long logId = LogIds.NONE;
     private long highestEpoch;
     private long highestOffset;
-    private boolean hasReadError;
 
-    ByteBuffer readFile(Directory directory, String name) throws IOException {
-      try (DiskFile handle = directory.openUncachedFile(name)) {
+    Collector(BlockReader reader) {
+      this.reader = reader;
+    }
+
+    ByteBuffer readFile(String name) throws IOException {
+      try (DiskFile handle = reader.getDirectory().openUncachedFile(name)) {
         ByteBuffer contents = Entries.wrap(new byte[Math.toIntExact(handle.getSize())]);
-        try {
-          handle.read(contents, 0);
-        } catch (IOException _) {
-          hasReadError = true;
-          BlockReader.readRange(directory, handle, contents.clear(), 0);
-        }
+        reader.readRange(name, handle, contents, 0);
         return contents.flip();
       }
     }
@@ -144,7 +147,8 @@ public record EntryFingerprints(
           fingerprintsByStart.entrySet().stream()
               .map(entry -> new Range(entry.getKey(), entry.getValue().build().sorted().toArray()))
               .toList();
-      return new EntryFingerprints(ranges, highestEpoch, highestOffset, hasReadError);
+      return new EntryFingerprints(
+          ranges, logId, highestEpoch, highestOffset, !reader.getErrorsByFileName().isEmpty());
     }
 
     private void addRecord(ByteBuffer contents, int position) {
@@ -152,6 +156,10 @@ public record EntryFingerprints(
       long offset = RecordFormat.getOffset(contents, position);
       int size = RecordFormat.getEntrySize(contents, position);
       if (epoch == RecordFormat.SUMMARY_EPOCH) {
+        long groupLogId = RecordFormat.getLogId(contents, position);
+        if (groupLogId != LogIds.NONE && groupLogId != logId) {
+          logId = logId == LogIds.NONE ? groupLogId : LogIds.LEGACY;
+        }
         return;
       }
       highestEpoch = Math.max(highestEpoch, epoch);

@@ -5,6 +5,7 @@ import io.sealstore.log.disk.DiskFile;
 import io.sealstore.protocol.log.Entries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,8 @@ public final class EntryReader {
         buffer = Entries.wrap(new byte[Math.max(size, chunkBytes)]);
       }
       try (DiskFile handle = directory.openUncachedFile(file.getName())) {
-        BlockReader.readRange(directory, handle, buffer.clear().limit(size), position);
+        new BlockReader(directory)
+            .readRange(file.getName(), handle, buffer.clear().limit(size), position);
       }
       buffer.flip();
       bufferPosition = position;
@@ -97,5 +99,18 @@ public final class EntryReader {
   /** Starts reading {@code locations}, which invalidates the previous cursor. */
   public Cursor openCursor(Directory directory, List<EntryLocation> locations) {
     return new Cursor(directory, locations);
+  }
+
+  /** Returns the {@code locations} whose records are damaged. */
+  public List<EntryLocation> findDamagedEntries(Directory directory, List<EntryLocation> locations)
+      throws IOException {
+    List<EntryLocation> damagedLocations = new ArrayList<>();
+    Cursor cursor = openCursor(directory, locations);
+    for (EntryLocation location : locations) {
+      if (cursor.readNextEntry() == null) {
+        damagedLocations.add(location);
+      }
+    }
+    return damagedLocations;
   }
 }

@@ -31,8 +31,10 @@ final class FileAppender {
   private final int blockBytes;
   private final ProgressFile progressFile;
 
-  /** The only state that both threads use. */
+  /** With {@link #logId}, the only state that both threads use. */
   private Map<LogFile, List<LogRecord>> waitingRecords = new LinkedHashMap<>();
+
+  private volatile long logId;
 
   private @Nullable OpenFile openFile;
   private long bufferPosition;
@@ -47,7 +49,8 @@ final class FileAppender {
   }
 
   /** Returns whether the caller must submit {@link #writeGroups}, because none is waiting. */
-  synchronized boolean addRecords(LogFile file, List<LogRecord> records) {
+  synchronized boolean addRecords(LogFile file, long currentLogId, List<LogRecord> records) {
+    logId = currentLogId;
     boolean isFirst = waitingRecords.isEmpty();
     waitingRecords.computeIfAbsent(file, _ -> new ArrayList<>()).addAll(records);
     return isFirst;
@@ -74,7 +77,7 @@ final class FileAppender {
     DiskFile handle = target.handle();
     FileSummary summary = target.summary();
     bufferPosition = Math.ceilDiv(summary.endPosition(), blockBytes) * blockBytes;
-    appendRecord(handle, file, RecordFormat.createSummaryRecord(summary, records.size()));
+    appendRecord(handle, file, RecordFormat.createSummaryRecord(summary, logId, records.size()));
     var group = new Group(file, getPosition(), records);
     for (LogRecord record : records) {
       long extent = Extents.pack(getPosition(), record.entry().length);

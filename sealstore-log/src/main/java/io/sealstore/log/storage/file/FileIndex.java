@@ -31,11 +31,11 @@ public final class FileIndex {
   }
 
   /** Reads the existing index file of {@code file}, or returns empty if it is damaged. */
-  static Optional<FileIndex> read(Directory directory, LogFile file, DiskOwner owner)
+  static Optional<FileIndex> read(BlockReader reader, LogFile file, DiskOwner owner)
       throws IOException {
     String name = file.getIndexName();
     return createEnvelope(owner)
-        .decode(name, BlockReader.readFile(directory, name))
+        .decode(name, reader.readFile(name))
         .map(stored -> createIndex(file, stored.fields()));
   }
 
@@ -86,8 +86,6 @@ public final class FileIndex {
   }
 
   private static Envelope<Stored> createEnvelope(DiskOwner owner) {
-    return new Envelope<>(Stored.class, LogFile.FORMAT_VERSION, owner)
-        .withEarlierVersion(1, Stored.class, stored -> stored)
-        .withEarlierVersion(2, Stored.class, stored -> stored);
+    return new Envelope<>(Stored.class, LogFile.FORMAT_VERSION, owner).withSameTypeSince(1);
   }
 }

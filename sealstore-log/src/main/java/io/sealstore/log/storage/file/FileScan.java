@@ -2,14 +2,13 @@ package io.sealstore.log.storage.file;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
-import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -40,6 +39,7 @@ final class FileScan {
   private int lastGroupPosition;
   private long lastGroupRecordCount;
   private boolean hasCompleteTail;
+  private boolean hasReadError;
   private int lostEntryCount;
   private int lostMarkerCount;
   private Position lostEntryBound = Position.NONE;
@@ -51,11 +51,12 @@ final class FileScan {
   }
 
   /** {@code storedSummary} is the newest summary of its log file that another file holds. */
-  static FileScan scanFile(Directory directory, FileSummary storedSummary, TailPolicy tailPolicy)
+  static FileScan scanFile(BlockReader reader, FileSummary storedSummary, TailPolicy tailPolicy)
       throws IOException {
     LogFile file = storedSummary.file();
     var scan = new FileScan(file);
-    ByteBuffer contents = readDevice(directory, file);
+    ByteBuffer contents = readDevice(reader, file);
+    scan.hasReadError = reader.getErrorsByFileName().containsKey(file.getName());
     List<StoredRecord> records = scan.parseRecords(contents, file.salt());
     long tailPosition =
         scan.summaries.stream()
@@ -74,7 +75,8 @@ final class FileScan {
     switch (tailPolicy) {
       case IGNORE -> records.removeIf(isInTail);
       case REWRITE ->
-          rewriteRecords(directory, file, contents, records.stream().filter(isInTail).toList());
+          rewriteRecords(
+              reader.getDirectory(), file, contents, records.stream().filter(isInTail).toList());
       case KEEP -> {}
     }
     for (StoredRecord record : records) {
@@ -94,17 +96,13 @@ final class FileScan {
     return hasCompleteTail;
   }
 
-  int getLostRecordCount() {
-    return lostEntryCount + lostMarkerCount;
-  }
-
-  /** Returns a position that no lost entry exceeds. */
-  Position getLostEntryBound() {
-    return lostEntryBound;
-  }
-
-  Position getLostMarkerBound() {
-    return lostMarkerBound;
+  Optional<FileDamage> findDamage() {
+    int lostCount = lostEntryCount + lostMarkerCount;
+    return lostCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            new FileDamage(
+                createSummary(), lostCount, lostEntryBound, lostMarkerBound, hasReadError));
   }
 
   /** Counts the lost records too, so that every later scan misses them again. */
@@ -135,13 +133,13 @@ final class FileScan {
   }
 
   /** Bypasses the page cache, which hides damage. */
-  private static ByteBuffer readDevice(Directory directory, LogFile file) throws IOException {
-    try (DiskFile handle = directory.openUncachedFile(file.getName())) {
+  private static ByteBuffer readDevice(BlockReader reader, LogFile file) throws IOException {
+    try (DiskFile handle = reader.getDirectory().openUncachedFile(file.getName())) {
       // After a crash of an earlier format version, the last group may not have reached the medium
       // yet.
       handle.sync();
       ByteBuffer contents = Entries.wrap(new byte[Math.toIntExact(handle.getSize())]);
-      BlockReader.readRange(directory, handle, contents, 0);
+      reader.readRange(file.getName(), handle, contents, 0);
       return contents.flip();
     }
   }
@@ -158,9 +156,7 @@ final class FileScan {
       long epoch = RecordFormat.getEpoch(contents, position);
       int size = RecordFormat.getEntrySize(contents, position);
       if (epoch == RecordFormat.SUMMARY_EPOCH) {
-        int start = position + RecordFormat.HEADER_BYTES;
-        byte[] bytes = Arrays.copyOfRange(contents.array(), start, start + size);
-        summaries.add(RecordCodec.decode(FileSummary.class, bytes));
+        summaries.add(RecordFormat.getSummary(contents, position));
         lastGroupPosition = position;
         lastGroupRecordCount = RecordFormat.getOffset(contents, position);
       } else {

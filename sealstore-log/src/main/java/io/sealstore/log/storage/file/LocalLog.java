@@ -9,6 +9,7 @@ import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.storage.file.StorageState.SealRecord;
 import io.sealstore.protocol.runtime.Metrics;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -22,12 +23,13 @@ public final class LocalLog {
   private final SpaceMonitor space;
   private final LogWriter writer;
   private final ProgressStore progress;
-  private final Position lostEntryBound;
+  private final ReadRetry readRetry;
   private final DamageHandler damageHandler;
 
   private LocalLog(
       NodeContext context,
       Disk disk,
+      FileSettings settings,
       LogLoader.Result loaded,
       StateStore state,
       FileCatalog catalog,
@@ -36,13 +38,13 @@ public final class LocalLog {
       LogWriter writer) {
     this.context = context;
     this.index = loaded.index();
-    this.lostEntryBound = loaded.lostEntryBound();
+    this.readRetry = new ReadRetry(context, disk, settings, index, loaded.damagedFiles());
     this.progress = progress;
     this.state = state;
     this.catalog = catalog;
     this.space = space;
     this.writer = writer;
-    this.damageHandler = new DamageHandler(context, disk, index);
+    this.damageHandler = new DamageHandler(context, disk, index, readRetry);
     Metrics metrics = context.environment().getMetrics();
     metrics.setGauge(
         "storage_log_bytes", "Size of the records in untrimmed log files", this::getStoredBytes);
@@ -59,9 +61,11 @@ public final class LocalLog {
       NodeContext context, Disk disk, FileSettings settings, Consumer<LocalLog> onOpen) {
     DiskOwner owner = DiskOwner.of(context);
     int stripeCount = context.getTopology().stripeCount();
+    var acceptsReadErrors = new AtomicBoolean();
     disk.submit(
         Disk.Queue.STORAGE_STATE,
-        directory -> new LogLoader(directory, owner, stripeCount).loadLog(settings),
+        directory ->
+            new LogLoader(directory, owner, stripeCount).loadLog(settings, acceptsReadErrors),
         loaded -> start(context, disk, settings, loaded, onOpen));
   }
 
@@ -80,7 +84,7 @@ public final class LocalLog {
         .add(loaded.lostFileCount());
     metrics
         .getCounter("storage_lost_records", "Records found damaged at start-up")
-        .add(loaded.lostRecordCount());
+        .add(loaded.damagedFiles().stream().mapToInt(FileDamage::lostRecordCount).sum());
     EntryIndex index = loaded.index();
     var state =
         new StateStore(
@@ -103,7 +107,8 @@ public final class LocalLog {
                   progress,
                   space);
           onOpen.accept(
-              new LocalLog(context, disk, loaded, state, catalog, space, progress, writer));
+              new LocalLog(
+                  context, disk, settings, loaded, state, catalog, space, progress, writer));
         };
     space.start(() -> allocator.start(startWriter));
   }
@@ -118,7 +123,17 @@ public final class LocalLog {
 
   /** Returns a position that no entry exceeds which start-up found damaged. */
   public Position getLostEntryBound() {
-    return lostEntryBound;
+    return readRetry.getLostEntryBound();
+  }
+
+  /**
+   * Returns the incarnations that have a start record of {@code epoch}. Without its marker, a
+   * discarded entry would pass for a kept one, so a disk that lacks one counts as old.
+   */
+  public long[] getStartIncarnations(long epoch) {
+    return readRetry.mayLackMarker(epoch)
+        ? new long[0]
+        : getDurableState().getStartIncarnations(epoch);
   }
 
   /** {@code source} returns the end of the released positions, which is stored now and then. */

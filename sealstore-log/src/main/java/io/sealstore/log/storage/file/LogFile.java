@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  *     which invalidates all of its previous records in one atomic step.
  */
 public record LogFile(long number, long salt) {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** The position of the first record. The header has a block to itself. */
   static final int HEADER_BYTES = Directory.BLOCK_BYTES;
@@ -30,9 +30,7 @@ public record LogFile(long number, long salt) {
   public record Header() {}
 
   static Envelope<Header> createHeaderEnvelope(DiskOwner owner) {
-    return new Envelope<>(Header.class, FORMAT_VERSION, owner)
-        .withEarlierVersion(1, Header.class, header -> header)
-        .withEarlierVersion(2, Header.class, header -> header);
+    return new Envelope<>(Header.class, FORMAT_VERSION, owner).withSameTypeSince(1);
   }
 
   static Optional<LogFile> parseName(String name) {

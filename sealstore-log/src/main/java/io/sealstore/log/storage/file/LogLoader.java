@@ -3,6 +3,7 @@ package io.sealstore.log.storage.file;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.log.storage.file.FileScan.TailPolicy;
 import io.sealstore.log.storage.file.ProgressFile.Progress;
 import io.sealstore.log.storage.file.StorageState.FileList;
@@ -18,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,19 +31,18 @@ final class LogLoader {
   /**
    * What a data directory holds. All files of {@code state} are finished.
    *
-   * @param lostEntryBound no damaged entry has a higher position
    * @param lostFileCount the number of log files that were deleted or truncated
    */
   record Result(
       StorageState state,
       EntryIndex index,
-      Position lostEntryBound,
+      List<FileDamage> damagedFiles,
       long nextFileNumber,
       int scannedFileCount,
-      int lostRecordCount,
       int lostFileCount) {}
 
   private final Directory directory;
+  private final BlockReader reader;
   private final DiskOwner owner;
   private final NavigableSet<String> names;
   private final StorageState storedState;
@@ -54,13 +55,14 @@ final class LogLoader {
   private final List<FileSummary> files = new ArrayList<>();
   private final List<FileScan> scans = new ArrayList<>();
   private final List<LogFile> headerlessFiles = new ArrayList<>();
-  private Position lostEntryBound = Position.NONE;
+  private final List<FileDamage> damagedFiles = new ArrayList<>();
   private long highestFileNumber;
   private int lostFileCount;
   private long highestLostEpoch;
 
   LogLoader(Directory directory, DiskOwner owner, int stripeCount) throws IOException {
     this.directory = directory;
+    this.reader = new BlockReader(directory);
     this.owner = owner;
     this.names = new TreeSet<>(directory.listFiles());
     StoredState stored =
@@ -70,14 +72,20 @@ final class LogLoader {
     this.storedState = stored.state();
     this.storedLogId = stored.logId();
     this.hasSyncedProgress = stored.hasSyncedProgress();
-    this.progress = new ProgressFile(owner).read(directory);
+    this.progress = new ProgressFile(owner).read(reader);
     this.expectedFiles = Set.copyOf(storedState.files().listAllFiles());
     this.index = new EntryIndex(stripeCount);
     index.trimBelow(storedState.trimOffset());
     storedState.files().finishedFiles().forEach(file -> finalSummaries.put(file.file(), file));
   }
 
-  Result loadLog(FileSettings settings) throws IOException {
+  /**
+   * Loads the log.
+   *
+   * @param acceptsReadErrors is set by the exception's {@link UnreadableFileException.Discard}
+   * @throws UnreadableFileException if a read error would cause an irreversible loss
+   */
+  Result loadLog(FileSettings settings, AtomicBoolean acceptsReadErrors) throws IOException {
     for (String name : names) {
       Optional<LogFile> file = LogFile.parseName(name);
       if (file.isPresent()) {
@@ -93,6 +101,9 @@ final class LogLoader {
     if (hasSyncedProgress && mayLackLastGroup()) {
       LOG.warn("A progress file is lost, so the log may lack its end; the disk counts as old");
       highestLostEpoch = Long.MAX_VALUE;
+    }
+    if (!acceptsReadErrors.get()) {
+      checkReadErrors(_ -> acceptsReadErrors.set(true));
     }
     // Nothing is changed before this point, so the disk of another node is refused intact.
     SpaceMonitor.createReserveFile(settings).releaseIfExhausted(directory);
@@ -116,13 +127,31 @@ final class LogLoader {
       directory.deleteFile(file.getIndexName());
     }
     return new Result(
-        state,
-        index,
-        lostEntryBound,
-        highestFileNumber + 1,
-        scans.size(),
-        scans.stream().mapToInt(FileScan::getLostRecordCount).sum(),
-        lostFileCount);
+        state, index, damagedFiles, highestFileNumber + 1, scans.size(), lostFileCount);
+  }
+
+  /**
+   * Other read errors lose nothing, because the summaries count the unreadable records at every
+   * start. These would drop start records, or end a file before records that no summary counts.
+   */
+  private void checkReadErrors(UnreadableFileException.Discard discard)
+      throws UnreadableFileException {
+    boolean dropsStartRecords =
+        !storedState
+            .withoutStartRecords(highestLostEpoch)
+            .sealRecords()
+            .equals(storedState.sealRecords());
+    for (Map.Entry<String, IOException> error : reader.getErrorsByFileName().entrySet()) {
+      boolean mayHideTail =
+          !hasSyncedProgress
+              && storedState.files().unfinishedFiles().stream()
+                  .map(LogFile::getName)
+                  .anyMatch(error.getKey()::equals);
+      if (dropsStartRecords || mayHideTail) {
+        throw new UnreadableFileException(
+            error.getKey(), StoredState.FILE_NAME, error.getValue(), discard);
+      }
+    }
   }
 
   private void loadFile(LogFile file) throws IOException {
@@ -164,7 +193,7 @@ final class LogLoader {
 
   private Optional<FileIndex> readStoredIndex(LogFile file) throws IOException {
     return names.contains(file.getIndexName())
-        ? FileIndex.read(directory, file, owner)
+        ? FileIndex.read(reader, file, owner)
         : Optional.empty();
   }
 
@@ -184,27 +213,24 @@ final class LogLoader {
   /** Throws if the header names another owner. Records stay usable after a damaged header. */
   private void checkHeader(DiskFile handle, LogFile file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(LogFile.HEADER_BYTES);
-    BlockReader.readRange(directory, handle, header, 0);
+    reader.readRange(file.getName(), handle, header, 0);
     if (LogFile.createHeaderEnvelope(owner).decode(file.getName(), header.array()).isEmpty()) {
       LOG.warn("file={} has a damaged header", file.getName());
     }
   }
 
   private void scanFile(FileSummary summary, TailPolicy tailPolicy) throws IOException {
-    FileScan scan = FileScan.scanFile(directory, summary, tailPolicy);
+    FileScan scan = FileScan.scanFile(reader, summary, tailPolicy);
     scans.add(scan);
     scan.getIndex().copyTo(index);
     files.add(scan.createSummary());
-    if (scan.getLostRecordCount() > 0) {
+    FileDamage damage = scan.findDamage().orElse(null);
+    if (damage != null) {
+      damagedFiles.add(damage);
       LOG.warn(
           "file={} has recordCount={} damaged records; they will be repaired from other nodes",
           summary.file().getName(),
-          scan.getLostRecordCount());
-    }
-    lostEntryBound = lostEntryBound.selectHigher(scan.getLostEntryBound());
-    // Without its marker, a discarded entry would pass for a kept one, so no bound can help.
-    if (scan.getLostMarkerBound().offset() >= storedState.trimOffset()) {
-      highestLostEpoch = Math.max(highestLostEpoch, scan.getLostMarkerBound().epoch());
+          damage.lostRecordCount());
     }
   }
 
@@ -232,11 +258,11 @@ final class LogLoader {
     long minFreeBytes = settings.minFreeBytes();
     for (FileScan scan : scans) {
       // An index can be larger than the reserve file, whose space the state file needs.
-      if (scan.getLostRecordCount() == 0
-          && directory.measureFreeBytes(minFreeBytes) >= minFreeBytes) {
+      String indexName = scan.getIndex().getSummary().file().getIndexName();
+      if (scan.findDamage().isEmpty() && directory.measureFreeBytes(minFreeBytes) >= minFreeBytes) {
         scan.getIndex().write(directory, owner);
-      } else {
-        directory.deleteFile(scan.getIndex().getSummary().file().getIndexName());
+      } else if (!reader.getErrorsByFileName().containsKey(indexName)) {
+        directory.deleteFile(indexName);
       }
     }
   }

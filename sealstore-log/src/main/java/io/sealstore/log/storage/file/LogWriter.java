@@ -136,7 +136,7 @@ final class LogWriter {
     List<LogRecord> records = newRecords;
     newRecords = new ArrayList<>();
     submittedCount = appendedCount;
-    if (appender.addRecords(currentFile.file(), records)) {
+    if (appender.addRecords(currentFile.file(), environment.getLogId(), records)) {
       disk.submit(
           Disk.Queue.LOG, appender::writeGroups, groups -> groups.forEach(this::completeGroup));
     }

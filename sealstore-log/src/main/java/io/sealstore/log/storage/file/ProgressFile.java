@@ -68,20 +68,17 @@ public final class ProgressFile {
   private int nextFileIndex;
   private Progress writtenProgress = Progress.NONE;
 
-  ProgressFile(DiskOwner owner) {
+  public ProgressFile(DiskOwner owner) {
     this.envelope =
-        new Envelope<>(Progress.class, LogFile.FORMAT_VERSION, owner)
-            .withEarlierVersion(2, Progress.class, progress -> progress);
+        new Envelope<>(Progress.class, LogFile.FORMAT_VERSION, owner).withSameTypeSince(2);
   }
 
-  Reading read(Directory directory) throws IOException {
+  Reading read(BlockReader reader) throws IOException {
     List<Progress> copies = new ArrayList<>();
     int intactFileCount = 0;
     for (String name : NAMES) {
       byte[] bytes =
-          directory.listFiles().contains(name)
-              ? BlockReader.readFile(directory, name)
-              : new byte[0];
+          reader.getDirectory().listFiles().contains(name) ? reader.readFile(name) : new byte[0];
       int earlierCopyCount = copies.size();
       for (int position = 0; position < bytes.length; position += BLOCK_BYTES) {
         envelope
@@ -91,6 +88,24 @@ public final class ProgressFile {
       intactFileCount += copies.size() > earlierCopyCount ? 1 : 0;
     }
     return new Reading(copies, intactFileCount);
+  }
+
+  /** Removes the released end from each intact copy. A crash damages at most one copy. */
+  public void clearReleasedEnd(Directory directory) throws IOException {
+    for (String name : NAMES.stream().filter(directory.listFiles()::contains).toList()) {
+      try (DiskFile handle = directory.openFile(name)) {
+        for (long position = 0; position < handle.getSize(); position += BLOCK_BYTES) {
+          ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+          handle.read(block, position);
+          Progress old = envelope.decode(name, block.array()).orElse(null);
+          if (old != null) {
+            var cleared = new Progress(old.previousFile(), old.currentFile(), Position.NONE);
+            handle.write(ByteBuffer.wrap(envelope.encode(cleared)), position);
+            handle.sync();
+          }
+        }
+      }
+    }
   }
 
   /** Allocates each file's blocks, so that a later write needs no free space. */

@@ -1,6 +1,8 @@
 package io.sealstore.log.storage.file;
 
 import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.LogIds;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -12,8 +14,9 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * <p>The checksum covers the fields before it and the entry. A marker has size 0. Each group starts
- * with a record that holds the {@link FileSummary} of the groups before it. Its offset is the
- * number of further records in the group, or 0 if an earlier build wrote it.
+ * with a record that holds the {@link FileSummary} of the groups before it and, since version 4,
+ * the log id. Its offset is the number of further records in the group, or 0 if an earlier build
+ * wrote it.
  */
 final class RecordFormat {
   static final int HEADER_BYTES = 32;
@@ -27,14 +30,32 @@ final class RecordFormat {
   private static final int SIZE_INDEX = 24;
   private static final int CHECKSUM_INDEX = 28;
 
+  private static final int SUMMARY_BYTES = 48;
+
   private RecordFormat() {}
 
   static int getRecordSize(int entrySize) {
     return (HEADER_BYTES + entrySize + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
   }
 
-  static LogRecord createSummaryRecord(FileSummary summary, int groupRecordCount) {
-    return new LogRecord(SUMMARY_EPOCH, groupRecordCount, RecordCodec.encode(summary), false);
+  static LogRecord createSummaryRecord(FileSummary summary, long logId, int groupRecordCount) {
+    ByteBuffer entry = Entries.wrap(new byte[SUMMARY_BYTES + Long.BYTES]);
+    entry.put(RecordCodec.encode(summary)).putLong(logId);
+    return new LogRecord(SUMMARY_EPOCH, groupRecordCount, entry.array(), false);
+  }
+
+  /** {@code index} is that of an intact summary record. */
+  static FileSummary getSummary(ByteBuffer input, int index) {
+    byte[] bytes = new byte[SUMMARY_BYTES];
+    input.get(index + HEADER_BYTES, bytes);
+    return RecordCodec.decode(FileSummary.class, bytes);
+  }
+
+  /** Returns the log id of an intact summary record, or {@link LogIds#NONE} before version 4. */
+  static long getLogId(ByteBuffer input, int index) {
+    return getEntrySize(input, index) > SUMMARY_BYTES
+        ? input.getLong(index + HEADER_BYTES + SUMMARY_BYTES)
+        : LogIds.NONE;
   }
 
   /** Fills the heap buffer {@code header}, which has exactly {@link #HEADER_BYTES}. */

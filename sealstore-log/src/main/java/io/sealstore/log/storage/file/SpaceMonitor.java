@@ -33,7 +33,7 @@ final class SpaceMonitor {
   private static final int MIN_FILES_PER_CAPACITY = 16;
 
   /** The header of a record, and the summary of a group that it has to itself. */
-  private static final int ENTRY_FRAMING_BYTES = 112;
+  private static final int ENTRY_FRAMING_BYTES = 120;
 
   /** Each start creates two log files, and each write of the state a temporary one. */
   private static final int RESERVED_INODE_COUNT = 16;

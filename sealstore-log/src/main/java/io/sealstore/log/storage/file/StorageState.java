@@ -81,7 +81,7 @@ public record StorageState(
   }
 
   /** Returns the incarnations that have a start record of {@code epoch}. */
-  public long[] getStartIncarnations(long epoch) {
+  long[] getStartIncarnations(long epoch) {
     return sealRecords.stream()
         .filter(record -> record.epoch() == epoch - 1)
         .mapToLong(SealRecord::incarnation)
@@ -131,11 +131,11 @@ public record StorageState(
         files);
   }
 
-  StorageState withoutTrim() {
+  StorageState withoutOffsets() {
     return new StorageState(
         sealedEpoch,
         sealRecords,
-        releasedEnd,
+        EMPTY.releasedEnd,
         EMPTY.trimOffset,
         EMPTY.anchorOffset,
         EMPTY.anchor,

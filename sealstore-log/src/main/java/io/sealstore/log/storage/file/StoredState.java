@@ -14,6 +14,8 @@ import io.sealstore.protocol.log.LogIds;
  * @param logId identifies the log if the owner files are lost, or is {@link LogIds#NONE}
  */
 public record StoredState(StorageState state, boolean hasSyncedProgress, long logId) {
+  static final String FILE_NAME = "storage.state";
+
   public static final StoredState EMPTY = of(StorageState.EMPTY, LogIds.NONE);
 
   static StoredState of(StorageState state, long logId) {
@@ -32,15 +34,16 @@ public record StoredState(StorageState state, boolean hasSyncedProgress, long lo
     return new StoredState(state, hasSyncedProgress, newLogId);
   }
 
-  /** Removes the trim offset and the anchor, which every other storage node would adopt. */
-  public StoredState withoutTrim() {
-    return new StoredState(state.withoutTrim(), hasSyncedProgress, logId);
+  /** Removes the trim offset, the anchor and the released end, which other nodes would trust. */
+  public StoredState withoutOffsets() {
+    return new StoredState(state.withoutOffsets(), hasSyncedProgress, logId);
   }
 
   public static StateFile<StoredState> createFile(DiskOwner owner) {
     return new StateFile<>(
-            "storage.state",
+            FILE_NAME,
             new Envelope<>(StoredState.class, LogFile.FORMAT_VERSION, owner)
+                .withSameTypeSince(3)
                 .withEarlierVersion(
                     1,
                     StorageState.Version1.class,
