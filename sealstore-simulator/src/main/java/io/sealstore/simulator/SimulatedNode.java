@@ -271,12 +271,6 @@ public final class SimulatedNode {
       simulation.countPath("node_replaced_failed_devices", 1);
       replaceDirectory(new SimulatedDirectory(simulation));
       scheduleRestart();
-    } else if (directory.hasDamagedFiles("owner", "owner.copy")
-        && failure.toString().contains("every copy of the id is lost")) {
-      // Rule 15 refuses the directory, and the message asks the operator to empty it.
-      simulation.countPath("node_refused_disks_without_id", 1);
-      replaceDirectory(new SimulatedDirectory(simulation));
-      scheduleRestart();
     } else if (failure instanceof FormerLogException && hasFormerLog()) {
       simulation.countPath("node_left_former_logs", 1);
       kill();

@@ -10,9 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +30,6 @@ public final class SimulatedDirectory implements Directory {
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
-  private final Set<String> damagedNames = new TreeSet<>();
   private List<SimulatedDirectory> fileSystem = List.of(this);
   private long fileSystemId;
   private long capacityBytes = UNLIMITED_BYTES;
@@ -132,18 +129,12 @@ public final class SimulatedDirectory implements Directory {
     return isDamaged;
   }
 
-  /** Returns whether a random fault has damaged or deleted each of the files {@code names}. */
-  public boolean hasDamagedFiles(String... names) {
-    return damagedNames.containsAll(List.of(names));
-  }
-
   /** Returns a durable copy of the current contents, like a file system snapshot. */
   public SimulatedDirectory createCopy() {
     var copy = new SimulatedDirectory(simulation);
     files.forEach((name, file) -> copy.files.put(name, file.createCopy()));
     copy.durableFiles.putAll(copy.files);
     copy.isDamaged = isDamaged;
-    copy.damagedNames.addAll(damagedNames);
     return copy;
   }
 
@@ -312,7 +303,6 @@ public final class SimulatedDirectory implements Directory {
               : contentSize - (int) simulation.drawLogUniform(1, contentSize);
       simulation.writeTrace("damage file=" + name + " position=" + position);
       isDamaged = true;
-      damagedNames.add(name);
       damage.applyDamage(name, file, position);
     }
   }
