@@ -30,9 +30,14 @@ inline remove_expired_record() {
 
 /* An entry reaches the log at any time after the round that stamped it. */
 active proctype ticks() {
-  byte stamp, roundGeneration;
+  byte stamp, roundGeneration, offsetGeneration;
   do
   :: atomic { select(stamp : 0 .. END); roundGeneration = generation }
+#ifdef MUTANT_RULE_13_OFFSET_FOLLOWS_CLOCKS
+     offsetGeneration = generation; /* The sequencer can answer long after the replicas. */
+#else
+#define offsetGeneration roundGeneration
+#endif
      d_step {
        if
        :: roundGeneration == generation && stamp > highestCurrentStamp -> highestCurrentStamp = stamp
@@ -42,7 +47,7 @@ active proctype ticks() {
 #ifdef MUTANT_RULE_13_OBSOLETE_STAMP_COUNTS
        :: stamp > logTime -> logTime = stamp
 #else
-       :: stamp > logTime && roundGeneration == generation -> logTime = stamp
+       :: stamp > logTime && offsetGeneration == generation -> logTime = stamp
 #endif
        :: else
        fi;

@@ -63,6 +63,9 @@ It also closed every deadline of the next 10 minutes. The model had only calls t
 The stamp named only the first one's offset, and an obsolete stamp did not abort a blind put. Now it names the oldest source, and such a put aborts and is retried.
 A wrong guess was that the cache is the only stale source: the periodic round is one too, and a merged entry kept the offset of its highest stamp, which hid an obsolete part.
 
+A review then found a third source. A round asks the replicas for their clocks and the sequencer for its offset in parallel, so a slow answer paired clocks from before the correction with an offset after the reset, and log time jumped again.
+The model had read both in one step. A round now names the offset that was known at its start. After a reset, and after the start of a gateway on a log that has had one, commits that depend on time are retried for up to two periodic rounds (0.2 s).
+
 Adding the time to live to log time in replay would remove the cache, but not the abort, because a round's upper bound can be obsolete too. Aborting all records of an obsolete entry would need no mark on the record,
 but would let a plain blind write conflict. The mark costs one byte.
 
@@ -75,5 +78,5 @@ A periodic barrier on each reader was the alternative; it would have seen only o
 
 ## Evidence
 
-`time_reset_model.pml` passes with 1.5 million states for holds, and 0.1 million for each kind of key. Its 13 mutants each violate a property, and three witnesses show that new holds and keys commit below the old log time.
+`time_reset_model.pml` passes with 1.5 million states for holds, and 0.1 million for each kind of key. Its 14 mutants each violate a property, and three witnesses show that new holds and keys commit below the old log time.
 `ResetTimeTest` moves the clock of running processes a year ahead and back, and checks the reset, a restart from a checkpoint, and restores of backups from before and after it.

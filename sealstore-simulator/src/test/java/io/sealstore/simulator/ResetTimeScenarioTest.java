@@ -10,6 +10,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -68,6 +69,30 @@ class ResetTimeScenarioTest extends ClockScenario {
     assertHoldsExpireAfterReset();
   }
 
+  @Test
+  void ignoresRoundWhoseClocksPrecedeResetAndWhoseWatermarkFollowsIt() {
+    setStorageClockError(YEAR);
+    cluster.runFor(Duration.ofMillis(500));
+    commitHold();
+    MessageRule requests =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof WatermarkRequest
+                    && sent.senderId().startsWith("gateway"));
+    var commit = startCommit(writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE));
+    // Periodic rounds stall too, until no further round can start.
+    cluster.runFor(Duration.ofMillis(450));
+    setStorageClockError(Duration.ZERO);
+    requestReset(Duration.ZERO);
+    cluster.runFor(Duration.ofMillis(50));
+
+    requests.releaseMessages();
+    cluster.waitForResult(commit);
+
+    assertExpiresOnTime();
+  }
+
   private void assertHoldsExpireAfterReset() {
     requestReset(TIME_TO_LIVE.plusSeconds(1));
     List<Key> holds = new ArrayList<>();
@@ -87,10 +112,14 @@ class ResetTimeScenarioTest extends ClockScenario {
 
   /** Writes {@link #HOLD} while all storage nodes' clocks are ahead, and corrects them. */
   private void jumpClocks(Duration error) {
-    cluster.getNodes(Role.STORAGE).forEach(node -> setClockError(node.getId(), error));
+    setStorageClockError(error);
     cluster.runFor(Duration.ofMillis(500));
     commitHold();
-    cluster.getNodes(Role.STORAGE).forEach(node -> setClockError(node.getId(), Duration.ZERO));
+    setStorageClockError(Duration.ZERO);
+  }
+
+  private void setStorageClockError(Duration error) {
+    cluster.getNodes(Role.STORAGE).forEach(node -> setClockError(node.getId(), error));
   }
 
   private void requestReset(Duration expireWithin) {

@@ -3,7 +3,7 @@ package io.sealstore.log.client;
 /**
  * What the replicas' clocks proved in one round of the {@link ReadBarrier} (rule 13).
  *
- * @param offset the released offset that the round found
+ * @param offset an offset that had been released when the round started
  * @param passedMillis a time that had passed at the end of the round
  * @param upperMillis a time that had not passed at its start
  */

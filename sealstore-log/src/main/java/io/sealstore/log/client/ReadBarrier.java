@@ -71,6 +71,10 @@ public final class ReadBarrier {
   private static final class Round {
     final long requestId;
     final long startNanos;
+
+    /** An offset that was released before any clock of this round was read. */
+    final long startOffset;
+
     final int stripeIndex;
     final List<Waiter> waiters;
     final ClockReadings clocks;
@@ -82,6 +86,7 @@ public final class ReadBarrier {
     Round(
         long requestId,
         long startNanos,
+        long startOffset,
         int stripeIndex,
         List<Waiter> waiters,
         ClockReadings clocks) {
@@ -89,6 +94,7 @@ public final class ReadBarrier {
       this.stripeIndex = stripeIndex;
       this.requestId = requestId;
       this.startNanos = startNanos;
+      this.startOffset = startOffset;
       this.waiters = waiters;
       this.resendNanos = startNanos + HEDGE_DELAY_NANOS;
     }
@@ -121,6 +127,7 @@ public final class ReadBarrier {
   private final Set<Member> silentReplicas = new HashSet<>();
 
   private BarrierTime time = BarrierTime.NONE;
+  private long releasedOffset;
 
   /** Starts rounds at least {@code roundIntervalNanos} apart. */
   public ReadBarrier(NodeContext context, long roundIntervalNanos, BatchSlots slots) {
@@ -193,6 +200,7 @@ public final class ReadBarrier {
           new Round(
               environment.createRequestId(),
               environment.getNanoTime(),
+              releasedOffset,
               stripeIndex,
               nextWaiters,
               new ClockReadings(layout.tolerance(), replicaCount));
@@ -370,7 +378,7 @@ public final class ReadBarrier {
         hasSingleReplica() ? referenceClocks.computeMedianMillis(passedMillis) : passedMillis;
     // A reading is rounded down, so the time may be up to 1 ms later.
     return new BarrierTime(
-        round.watermark - 1,
+        round.startOffset,
         Math.min(passedMillis, medianMillis),
         Math.max(round.clocks.getUpperMillis(), medianMillis) + 1);
   }
@@ -381,6 +389,7 @@ public final class ReadBarrier {
         && !isAwaitingClocks(round)
         && rounds.contains(round)) {
       time = computeTime(round);
+      releasedOffset = round.watermark - 1;
       preferredReplicaMask =
           round.clocks.hasAgreement() ? round.clocks.findClosestQuorumMask() : ALL_REPLICAS;
       // A new caller's round can reach the other stripe before the timer restarts the stalled one.
