@@ -154,7 +154,7 @@ function createNodeRow(nodeId, { status, roles, metrics }) {
   const groups = node ? findGroups(status.layout, node.member) : [];
   const roleNames = roles[nodeId].join(", ").toLowerCase();
   return {
-    cells: [nodeId, state, roleNames, groups.join(", "), formatReaderLag(values, node?.health, status)],
+    cells: [nodeId, state, roleNames, groups.join(", "), formatReaderLag(values, node?.health.reader, status)],
     className: state,
   };
 }
