@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -40,11 +41,15 @@ final class MutationCheck {
             .filter(mutant -> selector.matcher(mutant.name()).find())
             .toList();
     List<Callable<Boolean>> jobs = new ArrayList<>();
+    // The seeds run longest, so they start first.
     mutants.stream()
         .map(Mutant::check)
         .distinct()
+        .sorted(Comparator.comparing(check -> !check.equals(Mutant.SEEDS)))
         .forEach(check -> jobs.add(() -> checkOriginal(check)));
-    mutants.forEach(mutant -> jobs.add(() -> checkMutant(mutant)));
+    mutants.stream()
+        .sorted(Comparator.comparing(mutant -> !mutant.check().equals(Mutant.SEEDS)))
+        .forEach(mutant -> jobs.add(() -> checkMutant(mutant)));
     int failureCount = 0;
     try (ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[0]))) {
       for (Future<Boolean> result : executor.invokeAll(jobs)) {
@@ -113,6 +118,7 @@ final class MutationCheck {
                 ConsoleLauncher.class.getName(),
                 "execute",
                 "--fail-if-no-tests",
+                "--fail-fast",
                 "--select-class=io.sealstore." + check));
     Path log = Files.createDirectories(directory).resolve("check.log");
     int status =
