@@ -51,6 +51,7 @@ final class StatusCommand implements Callable<Integer> {
     lines.add("Fully replicated:  " + (report.fullyReplicated() ? "yes" : "NO"));
     if (report.epoch() > 0) {
       lines.add("Epoch:             " + report.epoch());
+      lines.add("Cluster version:   " + report.clusterVersion());
       lines.add("Sequencer:         " + report.sequencer());
       lines.add("Released offset:   " + Position.getOffset(report.releasedPosition()));
       lines.add("Trim offset:       " + Position.getOffset(report.trimPosition()));
@@ -69,7 +70,7 @@ final class StatusCommand implements Callable<Integer> {
               node.up() ? "up" : "DOWN",
               Objects.toString(node.pid(), "-"),
               node.address(),
-              Objects.toString(node.version(), "-"),
+              node.version() == null ? "-" : node.version() + " (" + node.highestVersion() + ")",
               String.join(",", node.roles())));
     }
     return lines.toString();

@@ -1,7 +1,10 @@
 package io.sealstore.cli;
 
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.UpgradeFinalization;
 import io.sealstore.tools.upgrade.Adoption;
+import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,10 +19,33 @@ import picocli.CommandLine.Option;
 /** {@code sealstore upgrade}. */
 @Command(
     name = "upgrade",
-    description = "Migrate the data of an earlier version.",
-    subcommands = UpgradeCommand.Adopt.class)
+    description = "Migrate the data of an earlier version, or finalize a rolling upgrade.",
+    subcommands = {UpgradeCommand.Adopt.class, UpgradeCommand.Finalize.class})
 final class UpgradeCommand {
   private UpgradeCommand() {}
+
+  @Command(
+      name = "finalize",
+      description = "Raise the cluster version to that of this release. No rollback can follow.")
+  static final class Finalize implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin OutputOption output;
+    @Mixin OperationCommands.TimeoutOption timeout;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
+        var result = UpgradeFinalization.finalizeUpgrade(admin, timeout.getTimeout());
+        output.printResult(
+            result,
+            result.previousVersion() == result.clusterVersion()
+                ? "Nothing changed: the cluster has clusterVersion=" + result.clusterVersion() + "."
+                : "Raised clusterVersion from %s to %s."
+                    .formatted(result.previousVersion(), result.clusterVersion()));
+        return ExitCode.OK;
+      }
+    }
+  }
 
   @Command(
       name = "adopt",

@@ -5,6 +5,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Peer;
@@ -112,6 +113,11 @@ final class ClientThread implements ClientHost {
     int weight = GatewayWeight.findWeight(pong.weights(), NetworkHost.getRemoteNodeId(sender));
     return new Pong(
         pong.requestId(), List.of(new GatewayWeight(NetworkHost.getConfiguredId(sender), weight)));
+  }
+
+  @Override
+  public boolean hasUnsupportedVersion(Peer peer) {
+    return host.getConnectionFailure(peer) instanceof UnsupportedVersionException;
   }
 
   @Override

@@ -40,7 +40,9 @@ public final class NotAppliedException extends SealstoreException {
     /** The client was closed while no commit was in flight. */
     CLOSED,
     /** The idempotency key holds the refusal of another call of this request. */
-    ALREADY_REFUSED
+    ALREADY_REFUSED,
+    /** This client is too old or too new for the gateway. The message names both versions. */
+    UNSUPPORTED_VERSION
   }
 
   private final Reason reason;

@@ -1,11 +1,13 @@
 package io.sealstore.log;
 
+import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The newest decided layout that a node knows, shared by its roles. */
@@ -23,6 +25,12 @@ public final class LayoutTracker {
     this.environment = environment;
     environment.addMessageHandler(NewLayout.class, (_, message) -> adoptLayout(message.layout()));
     environment.getMetrics().setGauge("epoch", "Newest known epoch", () -> layout.epoch());
+    environment
+        .getMetrics()
+        .setGauge(
+            "highest_version",
+            "Highest cluster version that this release supports",
+            () -> environment.getVersions().highest());
   }
 
   public Layout getLayout() {
@@ -37,11 +45,17 @@ public final class LayoutTracker {
   /**
    * Adopts the decided layout {@code candidate} if it is a newer one of the same log. The first
    * also sets the log id of a process that has none.
+   *
+   * @throws IncompatibleDiskException if this process does not support its cluster version
    */
   public void adoptLayout(Layout candidate) {
     if (candidate.epoch() <= layout.epoch()
         || LogIds.areConflicting(candidate.logId(), environment.getLogId())) {
       return;
+    }
+    Optional<String> refusal = candidate.findVersionRefusal(environment.getVersions());
+    if (refusal.isPresent()) {
+      throw new IncompatibleDiskException(refusal.get());
     }
     if (environment.getLogId() == LogIds.NONE) {
       environment.setLogId(candidate.logId());

@@ -108,6 +108,9 @@ public final class NodeHealth {
   /** The hash of the addresses in the node's cluster file. */
   public int addressHash;
 
+  /** The highest cluster version that the node supports. */
+  public int highestVersion;
+
   /** Whether the process has adopted its cluster file in a reload. Heartbeats omit it. */
   public boolean hasReloaded;
 
@@ -152,6 +155,7 @@ public final class NodeHealth {
         drainedIncarnation,
         isLayoutDiskBusy.getAsBoolean() || isStorageDiskBusy.getAsBoolean(),
         topologyHash,
-        addressHash);
+        addressHash,
+        highestVersion);
   }
 }

@@ -17,7 +17,6 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.MessageCodec;
-import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.RestartRequest;
 import io.sealstore.protocol.runtime.Environment;
@@ -117,7 +116,7 @@ public final class NodeServer {
     }
     // Building a codec takes milliseconds, and a failover uses many message types for the first
     // time.
-    MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
+    MessageCodec.prepareCodecs();
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
     // The thread starts with its first task.
     EventLoopGroup ioLoops = EventLoops.createGroup("io", 1);

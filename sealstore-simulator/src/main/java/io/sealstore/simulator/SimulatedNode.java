@@ -6,6 +6,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.file.DamagedEntryException;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -39,6 +40,7 @@ public final class SimulatedNode {
   private final Consumer<Layout> layoutObserver;
   private SimulatedDirectory directory;
   private @Nullable FormerLog formerLog;
+  private VersionRange versions = VersionRange.SUPPORTED;
   private boolean hasForeignDirectory;
   private boolean hasHadMemoryLimit;
   private @Nullable Class<? extends Throwable> expectedFailureType;
@@ -130,6 +132,7 @@ public final class SimulatedNode {
     generation++;
     hasHadMemoryLimit |= spec.settings().reader().memoryLimitBytes() != Long.MAX_VALUE;
     SimulatedProcess process = host.startProcess(this::handleFailure);
+    process.getEnvironment().setVersions(versions);
     var started = NodeContext.create(process.getEnvironment(), spec.topology());
     context = started;
     simulation.writeTrace("start " + started.environment().getSelf());
@@ -137,6 +140,11 @@ public final class SimulatedNode {
     var startedDisk = new SimulatedDisk(process, directory, () -> diskDelayNanos.getAsLong());
     disk = startedDisk;
     process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
+  }
+
+  /** Installs another release, which the next incarnation runs. */
+  public void setVersions(VersionRange newVersions) {
+    versions = newVersions;
   }
 
   /** Ends the process like {@code SIGTERM}, once it has handed over its work. */

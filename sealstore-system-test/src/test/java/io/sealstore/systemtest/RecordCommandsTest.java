@@ -268,8 +268,8 @@ class RecordCommandsTest {
       throws IOException {
     try (var socket = new Socket(address.host(), address.port())) {
       socket.setSoTimeout((int) ProcessCluster.TIMEOUT.toMillis());
-      ByteBuf output = Unpooled.buffer().writeBytes(socket.getInputStream().readNBytes(12));
-      int textBytes = output.getUnsignedShortLE(8) + output.getUnsignedShortLE(10);
+      ByteBuf output = Unpooled.buffer().writeBytes(socket.getInputStream().readNBytes(16));
+      int textBytes = output.getUnsignedShortLE(12) + output.getUnsignedShortLE(14);
       output.writeBytes(socket.getInputStream().readNBytes(textBytes)).writeBytes(frames);
       socket.getOutputStream().write(ByteBufUtil.getBytes(output));
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
@@ -23,9 +24,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends {@link AdminMessage} requests, and reads of stored entries, to single nodes. Thread-safe.
@@ -96,7 +99,10 @@ public final class AdminClient implements AutoCloseable {
     return reply.thenApply(replyType::cast);
   }
 
-  /** Sends the request to all {@code nodeIds}, and returns the replies of those that answer. */
+  /**
+   * Sends the request to all {@code nodeIds}, and returns the replies of those that answer. If none
+   * does, and one has no common version, it fails with an {@link UnsupportedVersionException}.
+   */
   public <R extends Message> CompletableFuture<List<R>> collectReplies(
       List<String> nodeIds,
       LongFunction<Message> requestFactory,
@@ -112,11 +118,18 @@ public final class AdminClient implements AutoCloseable {
       Class<R> replyType,
       Duration timeout,
       Predicate<List<R>> isSufficient) {
+    var versionFailure = new AtomicReference<@Nullable UnsupportedVersionException>();
     List<CompletableFuture<Optional<R>>> replies =
         nodeIds.stream()
             .map(nodeId ->
                 sendRequest(nodeId, requestFactory, replyType, timeout)
-                    .handle((reply, error) -> Optional.ofNullable(reply)))
+                    .handle((reply, error) -> {
+                      if (error != null
+                          && error.getCause() instanceof UnsupportedVersionException cause) {
+                        versionFailure.set(cause);
+                      }
+                      return Optional.ofNullable(reply);
+                    }))
             .toList();
     Supplier<List<R>> receivedReplies =
         () -> replies.stream().flatMap(reply -> reply.getNow(Optional.empty()).stream()).toList();
@@ -130,7 +143,14 @@ public final class AdminClient implements AutoCloseable {
             }
           });
     }
-    return end.thenApply(unused -> receivedReplies.get());
+    return end.thenApply(unused -> {
+      List<R> received = receivedReplies.get();
+      UnsupportedVersionException failure = versionFailure.get();
+      if (received.isEmpty() && failure != null) {
+        throw failure;
+      }
+      return received;
+    });
   }
 
   /**
@@ -187,12 +207,16 @@ public final class AdminClient implements AutoCloseable {
       if (call != null && call.peer().equals(peer)) {
         Throwable cause = host.getConnectionFailure(call.nodeId());
         String detail = cause == null ? "connection closed" : cause.getMessage();
-        failCall(requestId, new IOException(peer + ": " + detail, cause));
+        failCall(
+            requestId,
+            cause instanceof UnsupportedVersionException
+                ? new UnsupportedVersionException(peer + ": " + detail)
+                : new IOException(peer + ": " + detail, cause));
       }
     }
   }
 
-  private void failCall(long requestId, IOException failure) {
+  private void failCall(long requestId, Exception failure) {
     Call call = callsByRequestId.remove(requestId);
     if (call != null) {
       call.reply().completeExceptionally(failure);

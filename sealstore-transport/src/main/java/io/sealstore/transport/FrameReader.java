@@ -44,16 +44,11 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
     // A handler can close the channel, after which its peer may already use the next one.
     while (input.isReadable() && peer.usesChannel(source)) {
       if (partialFrame == null && Frames.getMissingBytes(input) <= 0) {
-        peer.receiveMessage(Frames.readFrame(input));
+        peer.receiveMessage(Frames.readFrame(input, peer.getVersion()));
       } else {
         extendPartialFrame(input);
       }
     }
-  }
-
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    peer.handleConnect(context.channel());
   }
 
   @Override
@@ -89,7 +84,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
     partialFrame.writeBytes(
         input, Math.min(input.readableBytes(), Frames.getMissingBytes(partialFrame)));
     if (Frames.getMissingBytes(partialFrame) == 0) {
-      Message message = Frames.readFrame(partialFrame);
+      Message message = Frames.readFrame(partialFrame, peer.getVersion());
       releasePartialFrame();
       peer.receiveMessage(message);
     } else {

@@ -22,9 +22,9 @@ final class Frames {
   private Frames() {}
 
   /** Returns the size of the encoded {@code message}. */
-  static int writeFrame(ByteBuf output, Message message) {
+  static int writeFrame(ByteBuf output, Message message, int version) {
     int headerIndex = output.writerIndex();
-    MessageCodec.writeMessage(output.writeLong(0).writeInt(0), message);
+    MessageCodec.writeMessage(output.writeLong(0).writeInt(0), message, version);
     int sizeBytes = output.writerIndex() - headerIndex - HEADER_BYTES;
     output
         .setIntLE(headerIndex, sizeBytes)
@@ -53,7 +53,7 @@ final class Frames {
   }
 
   /** Consumes the first frame, which must be complete. */
-  static Message readFrame(ByteBuf input) {
+  static Message readFrame(ByteBuf input, int version) {
     int frameBytes = input.getIntLE(input.readerIndex());
     int checksum = input.getIntLE(input.readerIndex() + CHECKSUM_INDEX);
     input.skipBytes(HEADER_BYTES);
@@ -63,7 +63,7 @@ final class Frames {
     }
     int endIndex = input.writerIndex();
     input.writerIndex(input.readerIndex() + frameBytes);
-    Message message = MessageCodec.readMessage(input);
+    Message message = MessageCodec.readMessage(input, version);
     input.writerIndex(endIndex);
     return message;
   }

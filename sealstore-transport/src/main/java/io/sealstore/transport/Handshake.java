@@ -5,7 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.codec.UnsupportedVersionException;
+import io.sealstore.protocol.codec.VersionRange;
 import java.io.EOFException;
 import java.net.SocketTimeoutException;
 import java.util.List;
@@ -15,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends this end's preamble, verifies the other end's, and then leaves the pipeline. Neither end
- * waits for the other before it sends frames.
+ * Sends this end's preamble, verifies the other end's, and then leaves the pipeline. Frames follow
+ * in the highest version that both ends support.
  */
 final class Handshake extends ByteToMessageDecoder {
   static final long TIMEOUT_SECONDS = 5;
@@ -27,7 +28,7 @@ final class Handshake extends ByteToMessageDecoder {
   /** No TLS record starts with it. */
   static final byte FIRST_BYTE = MAGIC >> 24;
 
-  private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Short.BYTES;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES + 2 * Short.BYTES;
 
   /** Bounds what a connection holds before it is verified, and the id that it then retains. */
   private static final int MAX_ID_BYTES = 1024;
@@ -47,13 +48,15 @@ final class Handshake extends ByteToMessageDecoder {
   public void channelActive(ChannelHandlerContext context) {
     byte[] clusterIdBytes = clusterId.getBytes(UTF_8);
     byte[] nodeIdBytes = localNodeId.getBytes(UTF_8);
+    VersionRange versions = peer.host.getEnvironment().getVersions();
     var unused =
-        context.write(
+        context.writeAndFlush(
             context
                 .alloc()
                 .directBuffer()
                 .writeInt(MAGIC)
-                .writeIntLE(MessageCodec.WIRE_VERSION)
+                .writeIntLE(versions.highest())
+                .writeIntLE(versions.lowest())
                 .writeShortLE(clusterIdBytes.length)
                 .writeShortLE(nodeIdBytes.length)
                 .writeBytes(clusterIdBytes)
@@ -63,7 +66,6 @@ final class Handshake extends ByteToMessageDecoder {
         context
             .executor()
             .schedule(() -> reportTimeout(context), TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    context.fireChannelActive();
   }
 
   @Override
@@ -72,7 +74,7 @@ final class Handshake extends ByteToMessageDecoder {
       if (readPreamble(input)) {
         context.pipeline().remove(this);
       }
-    } catch (HandshakeException e) {
+    } catch (HandshakeException | UnsupportedVersionException e) {
       input.skipBytes(input.readableBytes());
       context.fireExceptionCaught(e);
     }
@@ -107,7 +109,14 @@ final class Handshake extends ByteToMessageDecoder {
       throw new HandshakeException(
           String.format(Locale.ROOT, "magic=0x%08x is not Sealstore's", magic));
     }
-    checkField("wireVersion", input.readIntLE(), MessageCodec.WIRE_VERSION);
+    int highest = input.readIntLE();
+    // An earlier preamble has no lowest version, and its ids fill the rest of the header.
+    int lowest = highest < VersionRange.FIRST_VERSION ? highest : input.readIntLE();
+    int version =
+        peer.host
+            .getEnvironment()
+            .getVersions()
+            .negotiateVersion(new VersionRange(lowest, highest));
     int clusterIdBytes = input.readUnsignedShortLE();
     int nodeIdBytes = input.readUnsignedShortLE();
     if (clusterIdBytes + nodeIdBytes > MAX_ID_BYTES) {
@@ -125,7 +134,7 @@ final class Handshake extends ByteToMessageDecoder {
     peer.setClientConnection(
         remoteNodeId.equals(NetworkHost.CLIENT_NODE_ID)
             || localNodeId.equals(NetworkHost.CLIENT_NODE_ID));
-    peer.finishHandshakes();
+    peer.finishHandshakes(version);
     return true;
   }
 

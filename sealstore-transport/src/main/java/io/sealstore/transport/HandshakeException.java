@@ -2,7 +2,7 @@ package io.sealstore.transport;
 
 import java.io.IOException;
 
-/** The other end is not the expected program, wire version, cluster or node. */
+/** The other end is not the expected program, cluster or node. */
 public final class HandshakeException extends IOException {
   private static final long serialVersionUID = 1;
 

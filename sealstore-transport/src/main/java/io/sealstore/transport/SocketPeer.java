@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
@@ -35,7 +36,13 @@ abstract class SocketPeer implements Peer {
 
   final NetworkHost host;
   private @Nullable Channel channel;
+
+  /** Whether the handshakes have ended. Until then, the frames stay in {@link #output}. */
   private boolean isConnected;
+
+  /** The version of the frames. Until the handshakes have ended, it is the highest of this end. */
+  private int version;
+
   private @Nullable ByteBuf output;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
@@ -92,6 +99,7 @@ abstract class SocketPeer implements Peer {
       return;
     }
     if (output == null) {
+      version = isConnected ? version : host.getEnvironment().getVersions().highest();
       output =
           socket == null
               ? Sockets.ALLOCATOR.directBuffer(nextBufferBytes)
@@ -99,9 +107,16 @@ abstract class SocketPeer implements Peer {
     }
     if (localLogId != host.getEnvironment().getLogId()) {
       localLogId = host.getEnvironment().getLogId();
-      Frames.writeFrame(output, new LogAnnouncement(localLogId));
+      Frames.writeFrame(output, new LogAnnouncement(localLogId), version);
     }
-    int frameBytes = Frames.writeFrame(output, message);
+    int frameBytes;
+    try {
+      frameBytes = Frames.writeFrame(output, message, version);
+    } catch (UnsupportedVersionException e) {
+      host.recordProtocolError(this, e);
+      closeConnection(e);
+      return;
+    }
     host.counters.sentMessages.increment();
     if (isClientConnection) {
       host.batcher.clientFlusher.recordMessage();
@@ -174,11 +189,26 @@ abstract class SocketPeer implements Peer {
   }
 
   /** Called once the other end's preamble has been accepted. */
-  final void finishHandshakes() {
-    if (identity != null) {
-      isTakeoverDue = true;
-      requestFlush();
+  final void finishHandshakes(int commonVersion) {
+    if (output != null && commonVersion != version) {
+      ByteBuf frames = output;
+      output = Sockets.ALLOCATOR.directBuffer(frames.writerIndex());
+      try {
+        while (frames.isReadable()) {
+          Frames.writeFrame(output, Frames.readFrame(frames, version), commonVersion);
+        }
+      } finally {
+        frames.release();
+      }
     }
+    version = commonVersion;
+    isConnected = true;
+    isTakeoverDue = identity != null;
+    requestFlush();
+  }
+
+  final int getVersion() {
+    return version;
   }
 
   /** Every message from the network, request or reply, is authorized here. */
@@ -194,18 +224,13 @@ abstract class SocketPeer implements Peer {
     }
   }
 
-  final void handleConnect(Channel source) {
-    if (usesChannel(source)) {
-      isConnected = true;
-      flushOutput();
-    }
-  }
-
   final void handleFailure(Channel source, Throwable cause) {
     if (!usesChannel(source)) {
       return;
     }
-    if (cause instanceof MalformedDataException || cause instanceof HandshakeException) {
+    if (cause instanceof MalformedDataException
+        || cause instanceof HandshakeException
+        || cause instanceof UnsupportedVersionException) {
       host.recordProtocolError(this, cause);
     } else if (!(cause instanceof IOException)) {
       LOG.error("Closing the connection to {}", this, cause);

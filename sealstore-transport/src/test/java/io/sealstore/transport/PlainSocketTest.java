@@ -13,6 +13,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Metrics;
@@ -57,8 +58,9 @@ class PlainSocketTest {
   static Stream<Named<ByteBuf>> createInvalidInputs() {
     return Stream.of(
         Named.of("HTTP", Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8)),
-        Named.of("wire version", createPreamble().setIntLE(4, MessageCodec.WIRE_VERSION + 1)),
-        Named.of("oversized node id", createPreamble().setShortLE(10, 2000)),
+        Named.of("version 3", createPreamble().setIntLE(4, 3)),
+        Named.of("no common version", createPreamble().setIntLE(4, 100).setIntLE(8, 99)),
+        Named.of("oversized node id", createPreamble().setShortLE(14, 2000)),
         Named.of("empty frame", createPreamble().writeBytes(createFrame(new byte[0]))),
         Named.of("negative size", createPreamble().writeBytes(createHeader(-1))),
         Named.of(
@@ -150,7 +152,7 @@ class PlainSocketTest {
 
   @Test
   void closesConnectionWithUnfinishedHandshake() throws Exception {
-    sendBytes(createPreamble().writerIndex(14));
+    sendBytes(createPreamble().writerIndex(18));
 
     takeNext(server.disconnects);
     assertThat(server.getMetric("transport_inbound_connections")).isZero();
@@ -253,7 +255,8 @@ class PlainSocketTest {
   static ByteBuf createPreamble() {
     return Unpooled.buffer()
         .writeBytes("SEAL".getBytes(UTF_8))
-        .writeIntLE(MessageCodec.WIRE_VERSION)
+        .writeIntLE(VersionRange.SUPPORTED.highest())
+        .writeIntLE(VersionRange.SUPPORTED.lowest())
         .writeShortLE(CLUSTER_ID.length())
         .writeShortLE("client".length())
         .writeBytes((CLUSTER_ID + "client").getBytes(UTF_8));

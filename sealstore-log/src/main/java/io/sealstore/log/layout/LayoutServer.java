@@ -70,7 +70,7 @@ public final class LayoutServer {
     var planner = new Planner(cluster, monitor, detector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
     new DiskBudgetReporter(environment, cluster, monitor);
-    new TrimLeases(context, cluster);
+    new UpgradeFinalizer(environment, cluster, monitor, new TrimLeases(context, cluster));
     var epochLog = new EpochLog(context, cluster, monitor);
     var controller =
         new Controller(

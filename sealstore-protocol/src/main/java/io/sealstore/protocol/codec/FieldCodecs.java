@@ -7,6 +7,7 @@ import io.sealstore.Key;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Reads and writes the field types of {@link RecordCodec}. Numbers are little-endian and sizes are
@@ -110,8 +111,21 @@ final class FieldCodecs {
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the wire format.
-  static void writeEnum(ByteBuf output, Enum<?> constant) {
+  static void writeEnum(int constantCount, int version, ByteBuf output, Enum<?> constant) {
+    if (constant.ordinal() >= constantCount) {
+      throw new UnsupportedVersionException(
+          "constant=" + constant + " is not in version=" + version);
+    }
     output.writeByte(constant.ordinal());
+  }
+
+  /** Takes the place of the writer of a component that the version lacks. */
+  static void checkDefault(Object defaultValue, String errorMessage, Object value) {
+    // The equality of records compares their arrays by identity.
+    if (!Objects.deepEquals(value, defaultValue)
+        && !(value instanceof Record record && RecordCodec.hasDefaultValue(record))) {
+      throw new UnsupportedVersionException(errorMessage);
+    }
   }
 
   static List<Object> readList(MethodHandle elementReader, ByteBuf input) throws Throwable {

@@ -12,15 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as its {@link WireId} followed by its {@linkplain RecordCodec fields}. */
 public final class MessageCodec {
-  /** The version of the wire format, which the two ends of a connection compare first. */
-  public static final int WIRE_VERSION = 4;
-
   private static final List<Class<?>> TYPES = findRecordTypes(Message.class).toList();
   private static final @Nullable Class<?>[] TYPES_BY_ID = new Class<?>[256];
   private static final IdentityHashMap<Class<?>, Integer> IDS_BY_TYPE = new IdentityHashMap<>();
 
-  /** Filled on first use. Threads can race, because a codec is immutable. */
-  private static final @Nullable TypeCodec[] CODECS_BY_ID = new TypeCodec[TYPES_BY_ID.length];
+  /** Tests also use the version after this build's. */
+  private static final int VERSION_COUNT = VersionRange.SUPPORTED.highest() + 2;
+
+  /** By version and id, and filled on first use. Threads can race, because a codec is immutable. */
+  private static final @Nullable TypeCodec[][] CODECS =
+      new TypeCodec[VERSION_COUNT][TYPES_BY_ID.length];
 
   static {
     for (Class<?> type : TYPES) {
@@ -40,9 +41,34 @@ public final class MessageCodec {
     return TYPES;
   }
 
+  /** Builds the codecs of this build's versions now, which otherwise delays their first use. */
+  public static void prepareCodecs() {
+    VersionRange versions = VersionRange.SUPPORTED;
+    for (int version = versions.lowest(); version <= versions.highest(); version++) {
+      for (Class<?> type : TYPES) {
+        var unused = RecordCodec.getCodec(type, version);
+      }
+    }
+  }
+
+  /** Encodes in the version of this build. */
   public static void writeMessage(ByteBuf output, Message message) {
+    writeMessage(output, message, VersionRange.SUPPORTED.highest());
+  }
+
+  /**
+   * Encodes the components that {@code version} has.
+   *
+   * @throws UnsupportedVersionException after a partial write, if it cannot express {@code message}
+   */
+  public static void writeMessage(ByteBuf output, Message message, int version) {
     int id = Objects.requireNonNull(IDS_BY_TYPE.get(message.getClass()));
-    RecordCodec.write(getCodec(id, message.getClass()), output.writeByte(id), message);
+    RecordCodec.write(getCodec(id, message.getClass(), version), output.writeByte(id), message);
+  }
+
+  /** Decodes the result of {@link #writeMessage(ByteBuf, Message)}. */
+  public static Message readMessage(ByteBuf input) {
+    return readMessage(input, VersionRange.SUPPORTED.highest());
   }
 
   /**
@@ -50,20 +76,25 @@ public final class MessageCodec {
    *
    * @throws MalformedDataException if they are not exactly one valid message
    */
-  public static Message readMessage(ByteBuf input) {
+  public static Message readMessage(ByteBuf input, int version) {
     int id = input.isReadable() ? input.readUnsignedByte() : 0;
     Class<?> type = TYPES_BY_ID[id];
     if (type == null) {
       throw new MalformedDataException("wireId=" + id + " is not a message type");
     }
-    return (Message) RecordCodec.read(getCodec(id, type), type, input);
+    return (Message) RecordCodec.read(getCodec(id, type, version), type, input);
   }
 
-  private static TypeCodec getCodec(int id, Class<?> type) {
-    TypeCodec codec = CODECS_BY_ID[id];
+  private static TypeCodec getCodec(int id, Class<?> type, int version) {
+    TypeCodec codec = CODECS[version][id];
     if (codec == null) {
-      codec = RecordCodec.getCodec(type);
-      CODECS_BY_ID[id] = codec;
+      if (VersionRange.getFirstVersion(type) > version) {
+        throw new UnsupportedVersionException(
+            "message=%s needs version=%s, but version=%s is in use"
+                .formatted(type.getSimpleName(), VersionRange.getFirstVersion(type), version));
+      }
+      codec = RecordCodec.getCodec(type, version);
+      CODECS[version][id] = codec;
     }
     return codec;
   }

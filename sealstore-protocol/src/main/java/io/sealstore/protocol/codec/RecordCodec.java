@@ -3,6 +3,11 @@ package io.sealstore.protocol.codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Encodes a public record as its components in declaration order, so that the declaration is the
@@ -10,29 +15,31 @@ import io.netty.buffer.Unpooled;
  * enum, record, or a List of any of these but the primitives.
  */
 public final class RecordCodec {
-  private static final ClassValue<TypeCodec> CODECS =
-      new ClassValue<>() {
-        @Override
-        protected TypeCodec computeValue(Class<?> type) {
-          try {
-            return TypeCodec.composeCodec(type).castTo(Object.class);
-          } catch (ReflectiveOperationException e) {
-            throw new IllegalArgumentException("type=" + type + " is not a public record", e);
-          }
-        }
-      };
+  private record CodecKey(Class<?> type, int version) {}
+
+  private static final Map<CodecKey, TypeCodec> CODECS = new ConcurrentHashMap<>();
 
   private RecordCodec() {}
 
-  /** Builds the codec of {@code type} now, which otherwise delays its first use. */
-  public static void prepareCodec(Class<?> type) {
-    var unused = CODECS.get(type);
+  /** Encodes in the first version, so that a stored format changes only if its writer says so. */
+  public static byte[] encode(Record value) {
+    return encode(value, VersionRange.FIRST_VERSION);
   }
 
-  public static byte[] encode(Record value) {
+  /**
+   * Encodes the components that {@code version} has.
+   *
+   * @throws UnsupportedVersionException if that would lose a value that is not ignorable
+   */
+  public static byte[] encode(Record value, int version) {
     ByteBuf output = Unpooled.buffer();
-    write(getCodec(value.getClass()), output, value);
+    write(getCodec(value.getClass(), version), output, value);
     return ByteBufUtil.getBytes(output);
+  }
+
+  /** Decodes the result of {@link #encode(Record)}. */
+  public static <T extends Record> T decode(Class<T> type, byte[] bytes) {
+    return decode(type, bytes, VersionRange.FIRST_VERSION);
   }
 
   /**
@@ -40,12 +47,42 @@ public final class RecordCodec {
    *
    * @throws MalformedDataException if they are not exactly one valid {@code type}
    */
-  public static <T extends Record> T decode(Class<T> type, byte[] bytes) {
-    return read(getCodec(type), type, Unpooled.wrappedBuffer(bytes));
+  public static <T extends Record> T decode(Class<T> type, byte[] bytes, int version) {
+    return read(getCodec(type, version), type, Unpooled.wrappedBuffer(bytes));
   }
 
-  static TypeCodec getCodec(Class<?> type) {
-    return CODECS.get(type);
+  /**
+   * Returns the constants of the enum {@code type} that precede its first one after {@code
+   * version}.
+   */
+  public static List<Enum<?>> listConstants(Class<?> type, int version)
+      throws NoSuchFieldException {
+    List<Enum<?>> constants = new ArrayList<>();
+    for (Object element : type.getEnumConstants()) {
+      var constant = (Enum<?>) element;
+      if (VersionRange.getFirstVersion(type.getField(constant.name())) > version) {
+        break;
+      }
+      constants.add(constant);
+    }
+    return constants;
+  }
+
+  static boolean hasDefaultValue(Record value) {
+    byte[] bytes = encode(value, Integer.MAX_VALUE);
+    return Arrays.equals(bytes, new byte[bytes.length]);
+  }
+
+  static TypeCodec getCodec(Class<?> type, int version) {
+    return CODECS.computeIfAbsent(new CodecKey(type, version), RecordCodec::composeCodec);
+  }
+
+  private static TypeCodec composeCodec(CodecKey key) {
+    try {
+      return TypeCodec.composeCodec(key.type(), key.version()).castTo(Object.class);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("type=" + key.type() + " is not a public record", e);
+    }
   }
 
   static void write(TypeCodec codec, ByteBuf output, Object value) {
@@ -59,19 +96,22 @@ public final class RecordCodec {
   }
 
   static <T> T read(TypeCodec codec, Class<T> type, ByteBuf input) {
-    Object value;
+    T value = readValue(codec, type, input);
+    if (input.isReadable()) {
+      throw new MalformedDataException(
+          type.getSimpleName() + " is followed by extraBytes=" + input.readableBytes());
+    }
+    return value;
+  }
+
+  static <T> T readValue(TypeCodec codec, Class<T> type, ByteBuf input) {
     try {
-      value = (Object) codec.reader().invokeExact(input);
+      return type.cast((Object) codec.reader().invokeExact(input));
     } catch (Error e) {
       throw e;
     } catch (Throwable e) {
       throw new MalformedDataException(
           "invalid " + type.getSimpleName() + ": " + e.getMessage(), e);
     }
-    if (input.isReadable()) {
-      throw new MalformedDataException(
-          type.getSimpleName() + " is followed by extraBytes=" + input.readableBytes());
-    }
-    return type.cast(value);
   }
 }

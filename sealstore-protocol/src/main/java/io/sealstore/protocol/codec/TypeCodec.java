@@ -3,6 +3,7 @@ package io.sealstore.protocol.codec;
 import static java.lang.invoke.MethodType.methodType;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.sealstore.Key;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -22,6 +23,7 @@ import java.util.Map;
  */
 record TypeCodec(MethodHandle reader, MethodHandle writer) {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+  private static final int MAX_DEFAULT_BYTES = 1024;
 
   /** The suffix of the methods in {@link FieldCodecs} for each type that has no fields. */
   private static final Map<Class<?>, String> LEAF_NAMES =
@@ -34,16 +36,17 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
           String.class, "String",
           Key.class, "Key");
 
-  static TypeCodec composeCodec(Type type) throws ReflectiveOperationException {
+  static TypeCodec composeCodec(Type type, int version) throws ReflectiveOperationException {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-      return composeList(composeCodec(list.getActualTypeArguments()[0]).castTo(Object.class));
+      return composeList(
+          composeCodec(list.getActualTypeArguments()[0], version).castTo(Object.class));
     }
     if (type instanceof Class<?> rawType) {
       if (rawType.isRecord()) {
-        return composeRecord(rawType);
+        return composeRecord(rawType, version);
       }
       if (rawType.isEnum()) {
-        return composeEnum(rawType);
+        return composeEnum(rawType, version);
       }
       String name = LEAF_NAMES.get(rawType);
       if (name != null) {
@@ -74,24 +77,29 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
             .bindTo(element.writer));
   }
 
-  private static TypeCodec composeEnum(Class<?> type) throws ReflectiveOperationException {
+  private static TypeCodec composeEnum(Class<?> type, int version)
+      throws ReflectiveOperationException {
+    List<Enum<?>> constants = RecordCodec.listConstants(type, version);
     return new TypeCodec(
             findMethod("readEnum", Object.class, Object[].class, ByteBuf.class)
-                .bindTo(type.getEnumConstants()),
-            findMethod("writeEnum", void.class, ByteBuf.class, Enum.class))
+                .bindTo(constants.toArray()),
+            MethodHandles.insertArguments(
+                findMethod(
+                    "writeEnum", void.class, int.class, int.class, ByteBuf.class, Enum.class),
+                0,
+                constants.size(),
+                version))
         .castTo(type);
   }
 
-  private static TypeCodec composeRecord(Class<?> type) throws ReflectiveOperationException {
+  private static TypeCodec composeRecord(Class<?> type, int version)
+      throws ReflectiveOperationException {
     RecordComponent[] components = type.getRecordComponents();
     MethodHandle[] fieldReaders = new MethodHandle[components.length];
     MethodHandle writer = MethodHandles.empty(methodType(void.class, ByteBuf.class, type));
     // foldArguments runs its second argument first, so the writer is built from the last field.
     for (int index = components.length - 1; index >= 0; index--) {
-      TypeCodec field =
-          components[index].isAnnotationPresent(Varint.class)
-              ? findLeaf("Varint", long.class)
-              : composeCodec(components[index].getGenericType());
+      TypeCodec field = composeComponent(components[index], version);
       MethodHandle accessor = LOOKUP.unreflect(components[index].getAccessor());
       fieldReaders[index] = field.reader;
       writer =
@@ -108,6 +116,44 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
             methodType(type, ByteBuf.class),
             new int[components.length]);
     return new TypeCodec(reader, writer);
+  }
+
+  private static TypeCodec composeComponent(RecordComponent component, int version)
+      throws ReflectiveOperationException {
+    int firstVersion = VersionRange.getFirstVersion(component);
+    TypeCodec codec =
+        component.isAnnotationPresent(Varint.class)
+            ? findLeaf("Varint", long.class)
+            : composeCodec(component.getGenericType(), Math.max(version, firstVersion));
+    return firstVersion <= version ? codec : composeAbsent(component, codec, version);
+  }
+
+  /** The result takes no bytes. {@code present} is the codec of the versions that have them. */
+  private static TypeCodec composeAbsent(RecordComponent component, TypeCodec present, int version)
+      throws ReflectiveOperationException {
+    Object defaultValue =
+        RecordCodec.readValue(
+            present.castTo(Object.class),
+            Object.class,
+            Unpooled.wrappedBuffer(new byte[MAX_DEFAULT_BYTES]));
+    MethodHandle reader =
+        MethodHandles.dropArguments(
+            MethodHandles.constant(Object.class, defaultValue), 0, ByteBuf.class);
+    MethodHandle writer =
+        component.getAnnotation(Since.class).isIgnorable()
+            ? MethodHandles.empty(methodType(void.class, Object.class))
+            : MethodHandles.insertArguments(
+                findMethod("checkDefault", void.class, Object.class, String.class, Object.class),
+                0,
+                defaultValue,
+                "component=%s of %s needs version=%s, but version=%s is in use"
+                    .formatted(
+                        component.getName(),
+                        component.getDeclaringRecord().getSimpleName(),
+                        VersionRange.getFirstVersion(component),
+                        version));
+    return new TypeCodec(reader, MethodHandles.dropArguments(writer, 0, ByteBuf.class))
+        .castTo(component.getType());
   }
 
   private static MethodHandle findMethod(String name, Class<?> returnType, Class<?>... parameters)

@@ -15,6 +15,7 @@ import io.sealstore.protocol.Role;
  *     previous heartbeat
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
+ * @param highestVersion the highest cluster version that the node supports
  */
 public record Health(
     LayoutHealth layout,
@@ -29,7 +30,8 @@ public record Health(
     long drainedIncarnation,
     boolean isDiskBusy,
     int topologyHash,
-    int addressHash) {
+    int addressHash,
+    int highestVersion) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
       new Health(
@@ -44,6 +46,7 @@ public record Health(
           false,
           0,
           false,
+          0,
           0,
           0);
 
@@ -71,6 +74,7 @@ public record Health(
         drainedIncarnation,
         isDiskBusy,
         topologyHash,
-        addressHash);
+        addressHash,
+        highestVersion);
   }
 }

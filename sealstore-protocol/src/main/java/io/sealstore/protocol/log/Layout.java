@@ -1,7 +1,9 @@
 package io.sealstore.protocol.log;
 
+import io.sealstore.protocol.codec.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealedSegments in order, covering every offset from {@code trimOffset} to {@code
  *     startOffset}
  * @param logId the same in every epoch of a log; see {@link LogIds}
+ * @param clusterVersion the version of all that is written in this epoch. It never decreases.
  */
 public record Layout(
     long epoch,
@@ -25,7 +28,8 @@ public record Layout(
     List<Group> stripes,
     List<Segment> sealedSegments,
     long logId,
-    LogHistory history) {
+    LogHistory history,
+    int clusterVersion) {
 
   /** The first offset of the log. */
   public static final long FIRST_OFFSET = 1;
@@ -67,7 +71,7 @@ public record Layout(
         LogIds.NONE);
   }
 
-  /** Creates a layout with an empty history. */
+  /** Creates a layout with an empty history, in the first version. */
   public Layout(
       long epoch,
       int tolerance,
@@ -88,7 +92,8 @@ public record Layout(
         stripes,
         sealedSegments,
         logId,
-        LogHistory.EMPTY);
+        LogHistory.EMPTY,
+        VersionRange.FIRST_VERSION);
   }
 
   public static int getStripeIndex(long offset, int stripeCount) {
@@ -155,7 +160,8 @@ public record Layout(
         stripes,
         List.copyOf(segments),
         logId,
-        history.withAwaitedRestore(false));
+        history.withAwaitedRestore(false),
+        clusterVersion);
   }
 
   public Layout withHistory(LogHistory newHistory) {
@@ -169,7 +175,8 @@ public record Layout(
         stripes,
         sealedSegments,
         logId,
-        newHistory);
+        newHistory,
+        clusterVersion);
   }
 
   public Layout withLogId(long newLogId) {
@@ -183,7 +190,32 @@ public record Layout(
         stripes,
         sealedSegments,
         newLogId,
-        history);
+        history,
+        clusterVersion);
+  }
+
+  public Layout withClusterVersion(int version) {
+    return new Layout(
+        epoch,
+        tolerance,
+        startOffset,
+        trimOffset,
+        sequencer,
+        layoutServers,
+        stripes,
+        sealedSegments,
+        logId,
+        history,
+        version);
+  }
+
+  /** Returns why a program that supports {@code versions} cannot take part in this epoch. */
+  public Optional<String> findVersionRefusal(VersionRange versions) {
+    return clusterVersion <= versions.highest()
+        ? Optional.empty()
+        : Optional.of(
+            "this release is too old: it supports version=%s, and the cluster has been finalized at clusterVersion=%s"
+                .formatted(versions, clusterVersion));
   }
 
   /** Returns the sealed segment that contains {@code offset}, if any. */

@@ -2,6 +2,7 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Witness;
@@ -141,6 +142,13 @@ public sealed interface AdminMessage extends Message {
   @WireId(187)
   record AcceptLossRequest(long requestId, Witness lostWitness) implements AdminMessage {}
 
+  /**
+   * Asks a layout server for an epoch with the cluster version {@code version}. Send it to every
+   * node with the layout role, until the layout shows such an epoch.
+   */
+  @WireId(179)
+  record FinalizeRequest(long requestId, int version, boolean isDryRun) implements AdminMessage {}
+
   /** The request has been carried out, or has been found valid if it was a dry run. */
   @WireId(176)
   record AdminSuccess(long requestId) implements AdminMessage {}
@@ -178,12 +186,17 @@ public sealed interface AdminMessage extends Message {
    * disks are short of space. It replaces the earlier request with this id, and has no reply.
    */
   @WireId(217)
-  record TrimLease(long requestId, long offset, long leaseMillis) implements AdminMessage {
+  record TrimLease(long requestId, long offset, long leaseMillis, int highestVersion)
+      implements AdminMessage {
     /** The longest lease, within which a stopped continuous backup can start again. */
     public static final long RESTART_MILLIS = 15_000;
 
     public TrimLease {
       Limits.checkLimit("leaseMillis", leaseMillis, RESTART_MILLIS);
+    }
+
+    public TrimLease(long requestId, long offset, long leaseMillis) {
+      this(requestId, offset, leaseMillis, VersionRange.SUPPORTED.highest());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.protocol.runtime;
 
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
@@ -46,6 +47,7 @@ public final class Environment {
   private Runnable[] orderedFlushHandlers = {};
   private long lastRequestId;
   private RandomGenerator secretRandom;
+  private VersionRange versions = VersionRange.SUPPORTED;
 
   /** The thread that opens a client's change feed reads it too. */
   private volatile long logId = LogIds.NONE;
@@ -110,6 +112,15 @@ public final class Environment {
   /** For a host whose runs need not be reproducible. */
   public void setSecretRandom(RandomGenerator newSecretRandom) {
     secretRandom = newSecretRandom;
+  }
+
+  public VersionRange getVersions() {
+    return versions;
+  }
+
+  /** For a test that mixes versions, before the first event. */
+  public void setVersions(VersionRange newVersions) {
+    versions = newVersions;
   }
 
   public Metrics getMetrics() {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
@@ -144,10 +145,12 @@ public final class SimulatedNetwork {
     }
     notifyObservers(deliveryObservers, transmission);
     Message message = transmission.message();
-    if (simulation.drawBoolean(CODEC_RATE)) {
-      MessageCodec.writeMessage(codecBuffer.clear(), message);
+    VersionRange versions = receiver.getEnvironment().getVersions();
+    if (simulation.drawBoolean(CODEC_RATE) || !versions.equals(transmission.versions())) {
+      int version = versions.negotiateVersion(transmission.versions());
+      MessageCodec.writeMessage(codecBuffer.clear(), message, version);
       simulation.mixIntoTraceHash(ByteBufUtil.hashCode(codecBuffer));
-      message = MessageCodec.readMessage(codecBuffer);
+      message = MessageCodec.readMessage(codecBuffer, version);
     }
     receiver.getEnvironment().deliverMessage(sender, transmission.logId(), message);
   }

@@ -7,6 +7,8 @@ import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.codec.UnsupportedVersionException;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Layout;
@@ -130,7 +132,7 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /** A layout server forgets a request when it restarts, so each poll repeats it. */
-  private void sendToLayoutNodes(LongFunction<Message> requestFactory) {
+  void sendToLayoutNodes(LongFunction<Message> requestFactory) {
     for (String nodeId : config.toTopology().getNodeIds(Role.LAYOUT)) {
       var _ = sendCommand(nodeId, requestFactory);
     }
@@ -274,9 +276,15 @@ public final class ClusterAdmin implements AutoCloseable {
                     replies.size() > topology.tolerance()
                         && replies.stream().anyMatch(reply -> reply.status().isAvailable()))
             .join();
-    return ClusterStatus.selectNewest(statusReplies.stream().map(StatusReply::status))
-        .orElseThrow(() -> new IOException("no layout server answers"))
-        .layout();
+    Layout layout =
+        ClusterStatus.selectNewest(statusReplies.stream().map(StatusReply::status))
+            .orElseThrow(() -> new IOException("no layout server answers"))
+            .layout();
+    Optional<String> refusal = layout.findVersionRefusal(VersionRange.SUPPORTED);
+    if (refusal.isPresent()) {
+      throw new UnsupportedVersionException(refusal.get());
+    }
+    return layout;
   }
 
   /** Makes the nodes of any log but the present one ignore all later commands. */
@@ -401,6 +409,9 @@ public final class ClusterAdmin implements AutoCloseable {
                   REQUEST_TIMEOUT)
               .join();
     } catch (CompletionException e) {
+      if (e.getCause() instanceof UnsupportedVersionException) {
+        throw e;
+      }
       return Optional.of(describeFailure(e));
     }
     return switch (reply.state()) {
@@ -424,6 +435,7 @@ public final class ClusterAdmin implements AutoCloseable {
         error == null,
         reply == null ? null : getSampleValue(reply, "process_id"),
         reply == null ? null : reply.version(),
+        reply == null ? null : getSampleValue(reply, "highest_version"),
         node.address().toString(),
         node.resolveDataDirectory(clusterFile).toString(),
         node.httpAddress() == null

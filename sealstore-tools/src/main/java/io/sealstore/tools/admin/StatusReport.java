@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * {@link Position#value}s.
  *
  * @param epoch 0 if no layout server that knows a layout has answered
+ * @param clusterVersion likewise
  */
 public record StatusReport(
     long epoch,
+    int clusterVersion,
     boolean available,
     boolean fullyReplicated,
     @Nullable String sequencer,
@@ -49,6 +51,7 @@ public record StatusReport(
    * One configured node.
    *
    * @param up whether it answered this command
+   * @param highestVersion the highest cluster version that it supports
    * @param error why it did not
    */
   public record Node(
@@ -57,6 +60,7 @@ public record StatusReport(
       boolean up,
       @Nullable Long pid,
       @Nullable String version,
+      @Nullable Long highestVersion,
       String address,
       String dataDirectory,
       @Nullable String httpUrl,
@@ -70,6 +74,7 @@ public record StatusReport(
     findSilentNodes(status, nodes).ifPresent(problems::add);
     return new StatusReport(
         layout.epoch(),
+        layout.isBootstrapped() ? layout.clusterVersion() : 0,
         status.isAvailable(),
         status.isFullyReplicated() && mismatch.isEmpty(),
         layout.isBootstrapped() ? layout.sequencer().nodeId() : null,
@@ -106,6 +111,6 @@ public record StatusReport(
         Problem.ofSilentLayoutServers(
             layoutNodes.stream().map(Node::id).toList(),
             layoutNodes.stream().map(Node::error).toList().toString());
-    return new StatusReport(0, false, false, null, 0, 0, nodes, List.of(problem), List.of());
+    return new StatusReport(0, 0, false, false, null, 0, 0, nodes, List.of(problem), List.of());
   }
 }

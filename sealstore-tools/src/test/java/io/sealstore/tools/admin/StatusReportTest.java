@@ -65,6 +65,6 @@ class StatusReportTest {
 
   private static StatusReport.Node createNode(String nodeId, @Nullable String error) {
     return new StatusReport.Node(
-        nodeId, List.of(), error == null, null, null, "127.0.0.1:1", "data", null, error);
+        nodeId, List.of(), error == null, null, null, null, "127.0.0.1:1", "data", null, error);
   }
 }

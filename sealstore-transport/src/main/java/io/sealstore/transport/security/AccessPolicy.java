@@ -38,6 +38,7 @@ public final class AccessPolicy {
           entry(AdminMessage.CheckpointRequest.class, ADMIN),
           entry(AdminMessage.DeclareLostRequest.class, ADMIN),
           entry(AdminMessage.AcceptLossRequest.class, ADMIN),
+          entry(AdminMessage.FinalizeRequest.class, ADMIN),
           entry(AdminMessage.DrainRequest.class, ADMIN),
           entry(AdminMessage.ReloadRequest.class, ADMIN),
           entry(AdminMessage.ResetTimeRequest.class, ADMIN),

@@ -40,6 +40,11 @@ public interface ClientHost {
     return pong;
   }
 
+  /** Returns whether the last connection to {@code peer} ended because of its version. */
+  default boolean hasUnsupportedVersion(Peer peer) {
+    return false;
+  }
+
   /** Returns why {@code peer} was disconnected, for error messages. */
   default String describeDisconnect(Peer peer) {
     return "the connection to " + peer + " ended";

@@ -177,6 +177,10 @@ public abstract class Request {
         && RETRY_BACKOFF.hasReachedMaximum(refusalCount);
   }
 
+  final @Nullable Peer getRecipient() {
+    return recipient;
+  }
+
   final boolean isInFlightTo(Peer peer) {
     return peer.equals(recipient);
   }

@@ -425,6 +425,13 @@ public final class RequestDispatcher {
         connection.avoidGateway(recentNanos);
       }
     }
+    Peer recipient = request.getRecipient();
+    if (recipient != null && host.hasUnsupportedVersion(recipient)) {
+      // The copy counts as unanswered, because it may have used an earlier connection.
+      withdrawRequest(request);
+      request.handleFailure(Reason.UNSUPPORTED_VERSION, host.describeDisconnect(recipient));
+      return;
+    }
     if (state == Request.State.IN_FLIGHT && isBeforeDeadline) {
       resentRequests.increment();
     }

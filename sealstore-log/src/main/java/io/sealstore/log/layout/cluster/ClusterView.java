@@ -35,13 +35,14 @@ public final class ClusterView {
   private final TopologyTracker topologies;
   private final LayoutTracker layouts;
   private final RecoveryQuorum recoveryQuorum = new RecoveryQuorum();
-  private final LayoutAmendments amendments = new LayoutAmendments();
+  private final LayoutAmendments amendments;
   private final Map<String, Topology.Node> nodesById = new HashMap<>();
   private List<Topology.Node> layoutNodes = List.of();
   private Layout initialLayout = Layout.NONE;
   private IntSupplier unconfirmedServerCount = () -> 0;
 
   public ClusterView(NodeContext context) {
+    this.amendments = new LayoutAmendments(context.environment().getVersions().highest());
     topologies = context.topologies();
     layouts = context.layouts();
     topologies.addListener(this::indexTopology);

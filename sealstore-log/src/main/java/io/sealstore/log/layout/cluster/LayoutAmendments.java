@@ -11,10 +11,26 @@ import java.util.random.RandomGenerator;
  * durable, so they repeat each request until a layout shows it.
  */
 public final class LayoutAmendments {
+  private final int bootstrapVersion;
+  private int minVersion;
   private long minStartOffset;
   private boolean isBootstrapForRestore;
   private Witness reportedWitness = Witness.NONE;
   private Witness acceptedWitness = Witness.NONE;
+
+  LayoutAmendments(int bootstrapVersion) {
+    this.bootstrapVersion = bootstrapVersion;
+  }
+
+  /** Makes the next epoch have at least the cluster version {@code version}. */
+  public void raiseVersion(int version) {
+    minVersion = version;
+  }
+
+  /** Withdraws a request for a cluster version above {@code version}. */
+  public void limitVersion(int version) {
+    minVersion = minVersion > version ? 0 : minVersion;
+  }
 
   /** Makes the next epoch start at or above {@code offset}, unless the current one does. */
   public void advanceStartOffset(long offset) {
@@ -41,6 +57,9 @@ public final class LayoutAmendments {
     if (isAcceptancePending(layout.history())) {
       return Optional.of("an operator accepts a loss of commits");
     }
+    if (layout.clusterVersion() < minVersion) {
+      return Optional.of("an operator finalizes the upgrade to clusterVersion=" + minVersion);
+    }
     return layout.startOffset() < minStartOffset
         ? Optional.of("a restore advances the offsets")
         : Optional.empty();
@@ -59,7 +78,12 @@ public final class LayoutAmendments {
     } else if (isAcceptancePending(history)) {
       history = history.withAcceptedLoss();
     }
-    return proposal.withHistory(history).withMinStartOffset(minStartOffset);
+    int version =
+        proposal.epoch() == 1 ? bootstrapVersion : Math.max(proposal.clusterVersion(), minVersion);
+    return proposal
+        .withHistory(history)
+        .withClusterVersion(version)
+        .withMinStartOffset(minStartOffset);
   }
 
   private boolean isLossPending(LogHistory history) {

@@ -23,6 +23,7 @@ public final class HeartbeatSender {
     this.context = context;
     environment = context.environment();
     cluster = new ClusterView(context);
+    context.health().highestVersion = environment.getVersions().highest();
     long intervalNanos = settings.heartbeatIntervalNanos();
     new LinkTester(environment, cluster, intervalNanos);
     environment.addMessageHandler(Probe.class, this::handleProbe);

@@ -3,6 +3,7 @@ package io.sealstore.log.layout.paxos;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
 import io.sealstore.log.disk.StateFile;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
@@ -117,7 +118,8 @@ public record AcceptorState(
           stripes,
           sealedSegments.stream().filter(segment -> !segment.isEmpty()).toList(),
           logId,
-          history);
+          history,
+          VersionRange.FIRST_VERSION);
     }
   }
 

@@ -18,6 +18,7 @@ final class LayoutInvariants {
         next.epoch() == layout.epoch() + 1
             && (!layout.isBootstrapped() || next.logId() == layout.logId())
             && next.tolerance() == layout.tolerance()
+            && next.clusterVersion() >= layout.clusterVersion()
             && next.startOffset() >= layout.startOffset()
             && next.trimOffset() >= layout.trimOffset()
             && next.stripes().size() >= Math.max(1, layout.stripes().size()),

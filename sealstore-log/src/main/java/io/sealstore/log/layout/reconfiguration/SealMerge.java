@@ -126,7 +126,8 @@ final class SealMerge {
         layout.isBootstrapped()
             ? layout.logId()
             : membership.layoutServers().members().getFirst().incarnation(),
-        history);
+        history,
+        layout.clusterVersion());
   }
 
   private Segment dropTrimmedNoOps(Segment segment) {

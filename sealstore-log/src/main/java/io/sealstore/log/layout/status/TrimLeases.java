@@ -21,7 +21,7 @@ import java.util.Map;
  * leases that it may have forgotten have expired.
  */
 public final class TrimLeases {
-  private record Lease(long offset, long endNanos) {}
+  private record Lease(long offset, long endNanos, int highestVersion) {}
 
   private final Environment environment;
   private final ClusterView cluster;
@@ -36,6 +36,12 @@ public final class TrimLeases {
     environment.schedule(
         MILLISECONDS.toNanos(TrimLease.RESTART_MILLIS), () -> knowsAllLeases = true);
     context.layouts().addListener(_ -> knowsAllLeases |= isOlderThanLog());
+  }
+
+  /** Returns whether the holder of a lease does not support {@code version}. */
+  public boolean hasHolderBelow(int version) {
+    removeExpiredLeases();
+    return leasesById.values().stream().anyMatch(lease -> lease.highestVersion() < version);
   }
 
   private boolean isOlderThanLog() {
@@ -56,7 +62,8 @@ public final class TrimLeases {
   private void renewLease(TrimLease request) {
     removeExpiredLeases();
     long endNanos = environment.getNanoTime() + MILLISECONDS.toNanos(request.leaseMillis());
-    leasesById.put(request.requestId(), new Lease(request.offset(), endNanos));
+    leasesById.put(
+        request.requestId(), new Lease(request.offset(), endNanos, request.highestVersion()));
   }
 
   private void removeExpiredLeases() {

@@ -1,0 +1,171 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.codec.VersionRange;
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.AdminMessage.FinalizeRequest;
+import io.sealstore.protocol.message.AdminMessage.TrimLease;
+import io.sealstore.protocol.message.LayoutMessage.Seal;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes of this build's version and of the next one, and the change of the cluster version. */
+@SuppressWarnings("NullAway.Init")
+class RollingUpgradeScenarioTest {
+  private static final int OLD_VERSION = VersionRange.SUPPORTED.highest();
+  private static final int NEW_VERSION = OLD_VERSION + 1;
+  private static final VersionRange NEW_RELEASE = new VersionRange(OLD_VERSION, NEW_VERSION);
+  private static final Key SALES = Key.of("sales", "count");
+
+  @AutoClose private SimulatedCluster cluster;
+  private AsyncSealstoreClient client;
+  private int saleCount;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void upgradesRollsBackAndFinalizes(long seed) {
+    startCluster(seed);
+
+    restartNodes(cluster.getNodes(), NEW_RELEASE);
+    restartNodes(cluster.getNodes().reversed(), VersionRange.SUPPORTED);
+    restartNodes(cluster.getNodes(), NEW_RELEASE);
+    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(OLD_VERSION);
+    finalizeUpgrade();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    sellTicket();
+    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(NEW_VERSION);
+  }
+
+  @Test
+  void refusesFinalizationWhileNodeIsOldOrDownOrBackupIsOld() {
+    startCluster(1);
+    SimulatedNode reader = cluster.getNodes(Role.READER).getFirst();
+    restartNodes(
+        cluster.getNodes().stream().filter(node -> !node.equals(reader)).toList(), NEW_RELEASE);
+    assertRefusal("nodes=[" + reader.getId() + "] do not support version=" + NEW_VERSION);
+
+    restartNodes(List.of(reader), NEW_RELEASE);
+    reader.kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertRefusal("nodes=[" + reader.getId() + "] are down");
+
+    restartNodes(List.of(reader), NEW_RELEASE);
+    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
+      cluster.getOperator().sendRequest(server.getId(), id -> new TrimLease(id, 1, 5000));
+    }
+    assertRefusal("a running backup or export does not support");
+
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(requestFinalization(/* isDryRun= */ true)).isEmpty();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(OLD_VERSION);
+  }
+
+  @Test
+  void withdrawsRequestAtRollbackBeforeItsProposal() {
+    startCluster(1);
+    restartNodes(cluster.getNodes(), NEW_RELEASE);
+    MessageRule seals = cluster.holdMessages(Seal.class);
+    assertThat(requestFinalization(/* isDryRun= */ false)).isEmpty();
+
+    restartNode(cluster.getNodes(Role.READER).getFirst(), VersionRange.SUPPORTED);
+    cluster.runFor(Duration.ofMillis(300));
+    seals.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    sellTicket();
+    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(OLD_VERSION);
+  }
+
+  @Test
+  void endsOldNodeAfterFinalization() {
+    startCluster(1);
+    restartNodes(cluster.getNodes(), NEW_RELEASE);
+    finalizeUpgrade();
+
+    restartNode(cluster.getNodes(Role.READER).getFirst(), VersionRange.SUPPORTED);
+
+    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(1)))
+        .hasStackTraceContaining("the cluster has been finalized at clusterVersion=" + NEW_VERSION);
+  }
+
+  private void startCluster(long seed) {
+    cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 1, 1, 0));
+    client = cluster.connectClient().getApi();
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes, VersionRange versions) {
+    for (SimulatedNode node : nodes) {
+      restartNode(node, versions);
+      sellTicket();
+      cluster.runFor(Duration.ofMillis(500));
+      cluster.pollUntil("full replication", cluster::isFullyReplicated);
+    }
+  }
+
+  private static void restartNode(SimulatedNode node, VersionRange versions) {
+    node.kill();
+    node.setVersions(versions);
+    node.start();
+  }
+
+  /** Each sale adds one byte to {@link #SALES}. */
+  private void sellTicket() {
+    var sale =
+        client.runTransaction(
+            TransactionOptions.DEFAULT,
+            transaction ->
+                transaction
+                    .get(SALES)
+                    .thenApply(value -> {
+                      int count = value.map(bytes -> bytes.length).orElse(0) + 1;
+                      transaction.put(SALES, new byte[count]);
+                      return count;
+                    }));
+    assertThat(cluster.waitForResult(sale).value()).isEqualTo(++saleCount);
+  }
+
+  private void finalizeUpgrade() {
+    assertThat(requestFinalization(/* isDryRun= */ false)).isEmpty();
+    cluster.pollUntil("finalization", () -> cluster.getLayout().clusterVersion() == NEW_VERSION);
+    sellTicket();
+  }
+
+  private void assertRefusal(String expectedDetail) {
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(requestFinalization(/* isDryRun= */ false))
+        .hasSameSizeAs(cluster.getNodes(Role.LAYOUT))
+        .allSatisfy(detail -> assertThat(detail).contains(expectedDetail));
+  }
+
+  /** Returns the refusals of the layout servers. */
+  private List<String> requestFinalization(boolean isDryRun) {
+    return cluster.getNodes(Role.LAYOUT).stream()
+        .map(server ->
+            cluster
+                .getOperator()
+                .fetchReply(
+                    server.getId(),
+                    id -> new FinalizeRequest(id, NEW_VERSION, isDryRun),
+                    AdminMessage.class))
+        .map(Optional::orElseThrow)
+        .filter(AdminFailure.class::isInstance)
+        .map(reply -> ((AdminFailure) reply).detail())
+        .toList();
+  }
+}
