@@ -1,7 +1,5 @@
 package io.sealstore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.client.internal.transaction.Fingerprints;
@@ -38,11 +36,13 @@ public record IdempotencyKey(
 
   /** Rejects values that are out of range. */
   public IdempotencyKey {
-    if (name.isEmpty() || !UTF_8.newEncoder().canEncode(name)) {
-      throw new IllegalArgumentException("idempotencyKey is empty or has an unpaired surrogate");
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("idempotencyKey is empty");
     }
     Limits.checkLimit(
-        "idempotencyKeyBytes", name.getBytes(UTF_8).length, Limits.MAX_SORT_KEY_BYTES);
+        "idempotencyKeyBytes",
+        Key.encodeText("idempotencyKey", name).length,
+        Limits.MAX_SORT_KEY_BYTES);
     Mutation.checkTimeToLive("lifetime", lifetime);
     if (deadline.isPresent()) {
       if (deadline.get().isBefore(MIN_DEADLINE)

@@ -72,9 +72,8 @@ public final class SealstoreClient implements AutoCloseable {
     return awaitCallRunningTasks(caller ->
         client.<T>runTransaction(
             options,
-            tx ->
-                new BlockingStage<T>()
-                    .completeAsync(() -> function.apply(new Transaction(tx)), caller)));
+            new BlockingStage.Starter<AsyncTransaction, T>(
+                tx -> function.apply(new Transaction(tx)), caller)));
   }
 
   /** Calls {@link #runReadOnly(TransactionOptions, Function)} with the default options. */
@@ -96,9 +95,8 @@ public final class SealstoreClient implements AutoCloseable {
     return awaitCallRunningTasks(caller ->
         client.<T>runReadOnly(
             options,
-            tx ->
-                new BlockingStage<T>()
-                    .completeAsync(() -> function.apply(new ReadTransaction(tx)), caller)));
+            new BlockingStage.Starter<AsyncReadTransaction, T>(
+                tx -> function.apply(new ReadTransaction(tx)), caller)));
   }
 
   /** Calls {@link #beginTransaction(TransactionOptions)} with the default options. */

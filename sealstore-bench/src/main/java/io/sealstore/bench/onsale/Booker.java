@@ -63,7 +63,13 @@ final class Booker implements Workload.Visitor {
             ? stadium.drawHotSeats(driver.getRandom())
             : stadium.drawColdSeats(driver.getRandom());
     var booking = new Booking(holdIds.getAsLong(), seats);
-    new Transition(booking, Status.FREE, Status.HELD, isHot, listener)
+    new Transition(
+            booking,
+            booking.listKeys(stadium, Status.FREE),
+            Status.FREE,
+            Status.HELD,
+            isHot,
+            listener)
         .startTransition(arrivalNanos);
   }
 
@@ -95,13 +101,14 @@ final class Booker implements Workload.Visitor {
 
     private boolean isLastAttemptLate;
 
-    Transition(Booking booking, Status from, Status to, boolean isHot, Listener listener) {
+    Transition(
+        Booking booking, List<Key> keys, Status from, Status to, boolean isHot, Listener listener) {
       super(session, isHot ? LatencyClass.HOT : LatencyClass.COLD);
       this.booking = booking;
       this.from = from;
       this.to = to;
       this.isHot = isHot;
-      this.keys = booking.listKeys(stadium, from);
+      this.keys = keys;
       this.listener = listener;
     }
 
@@ -205,13 +212,25 @@ final class Booker implements Workload.Visitor {
         boolean isAbandoned = !pays && !isHot && form.hasExpiringHolds();
         return isAbandoned
             ? null
-            : new Transition(booking, to, pays ? Status.PAID : Status.FREE, isHot, listener);
+            : new Transition(
+                booking,
+                booking.addHoldKey(keys),
+                to,
+                pays ? Status.PAID : Status.FREE,
+                isHot,
+                listener);
       }
       if (to == Status.PAID) {
         paidBookings.addBooking(booking);
         if (paidBookings.getSize() > MAX_PAID_BOOKINGS) {
+          Booking oldest = paidBookings.removeOldest();
           return new Transition(
-              paidBookings.removeOldest(), Status.PAID, Status.FREE, false, listener);
+              oldest,
+              oldest.listKeys(stadium, Status.PAID),
+              Status.PAID,
+              Status.FREE,
+              false,
+              listener);
         }
       }
       return null;

@@ -1,9 +1,12 @@
 package io.sealstore.bench.onsale;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.sealstore.Key;
 import io.sealstore.bench.store.Store;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +23,9 @@ record Booking(long holdId, int[] seats) {
   static final String HOLD_TABLE = "hold";
   static final String PAYMENT_TABLE = "payment";
 
+  static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
+  static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
+
   private static final int HOLD_BYTES = 96;
   private static final int HOLD_HEADER_BYTES = Long.BYTES + 2;
   private static final int PAYMENT_BYTES = 128;
@@ -28,31 +34,31 @@ record Booking(long holdId, int[] seats) {
   /** The value of a hold record. */
   record Hold(Booking booking, Status status) {
     static Hold decode(byte[] value) {
-      ByteBuffer buffer = ByteBuffer.wrap(value);
-      long holdId = buffer.getLong();
-      Status status = Status.decode(buffer.get());
-      int[] seats = new int[buffer.get()];
-      Arrays.setAll(seats, _ -> buffer.getInt());
-      return new Hold(new Booking(holdId, seats), status);
+      int[] seats = new int[value[Long.BYTES + 1]];
+      for (int index = 0; index < seats.length; index++) {
+        seats[index] = (int) INT.get(value, HOLD_HEADER_BYTES + Integer.BYTES * index);
+      }
+      return new Hold(
+          new Booking((long) LONG.get(value, 0), seats), Status.decode(value[Long.BYTES]));
     }
   }
 
-  /** Returns a buffer of random padding, whose start the caller overwrites. */
-  static ByteBuffer allocateValue(int sizeBytes, RandomGenerator random) {
-    ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
-    while (buffer.hasRemaining()) {
-      buffer.putLong(random.nextLong());
+  /** Returns random padding, whose start the caller overwrites. */
+  static byte[] allocateValue(int sizeBytes, RandomGenerator random) {
+    byte[] value = new byte[sizeBytes];
+    for (int offset = 0; offset < sizeBytes; offset += Long.BYTES) {
+      LONG.set(value, offset, random.nextLong());
     }
-    return buffer.clear();
+    return value;
   }
 
   /** Returns the hold id in the value of a payment record. */
   static long decodePayment(byte[] value) {
-    return ByteBuffer.wrap(value).getLong();
+    return (long) LONG.get(value, 0);
   }
 
   static Key createKey(String table, long holdId) {
-    return Key.of(table, HexFormat.of().toHexDigits(holdId).getBytes(US_ASCII), NO_SORT_KEY);
+    return Key.of(table, HexFormat.of().toHexDigits(holdId).getBytes(ISO_8859_1), NO_SORT_KEY);
   }
 
   /** Returns whether {@code key} has the form of a result of {@link #createKey}. */
@@ -65,17 +71,25 @@ record Booking(long holdId, int[] seats) {
 
   /** Returns the keys of the records that exist in {@code status}: seats, hold, then payment. */
   List<Key> listKeys(Stadium stadium, Status status) {
-    List<Key> keys = new ArrayList<>(seats.length + 2);
-    for (int seat : seats) {
-      keys.add(stadium.getSeatKey(seat));
+    Key[] keys =
+        new Key[seats.length + (status == Status.FREE ? 0 : status == Status.HELD ? 1 : 2)];
+    for (int index = 0; index < seats.length; index++) {
+      keys[index] = stadium.getSeatKey(seats[index]);
     }
     if (status != Status.FREE) {
-      keys.add(createKey(HOLD_TABLE, holdId));
+      keys[seats.length] = createKey(HOLD_TABLE, holdId);
     }
     if (status == Status.PAID) {
-      keys.add(createKey(PAYMENT_TABLE, holdId));
+      keys[seats.length + 1] = createKey(PAYMENT_TABLE, holdId);
     }
-    return keys;
+    return List.of(keys);
+  }
+
+  /** Returns the {@link #listKeys} of a held booking, given those of the free one. */
+  List<Key> addHoldKey(List<Key> seatKeys) {
+    Key[] keys = seatKeys.toArray(new Key[seats.length + 1]);
+    keys[seats.length] = createKey(HOLD_TABLE, holdId);
+    return List.of(keys);
   }
 
   /** Returns the values at {@link #listKeys} without their random padding. */
@@ -149,21 +163,23 @@ record Booking(long holdId, int[] seats) {
       writes.put(keys.get(index), createSeatValue(index, to).encode(random));
     }
     if (to == Status.FREE) {
-      keys.subList(seats.length, keys.size()).forEach(writes::delete);
+      for (int index = seats.length; index < keys.size(); index++) {
+        writes.delete(keys.get(index));
+      }
       return;
     }
     Key holdKey = from == Status.FREE ? createKey(HOLD_TABLE, holdId) : keys.get(seats.length);
     writes.put(holdKey, encodeHold(to, random));
     if (to == Status.PAID) {
-      writes.put(
-          createKey(PAYMENT_TABLE, holdId),
-          allocateValue(PAYMENT_BYTES, random).putLong(holdId).array());
+      byte[] payment = allocateValue(PAYMENT_BYTES, random);
+      LONG.set(payment, 0, holdId);
+      writes.put(createKey(PAYMENT_TABLE, holdId), payment);
     }
   }
 
   private boolean isExpectedValue(Status status, int index, byte[] value) {
     if (index < seats.length) {
-      return SeatValue.decode(value).equals(createSeatValue(index, status));
+      return createSeatValue(index, status).isEncodedIn(value);
     }
     if (index > seats.length) {
       return decodePayment(value) == holdId;
@@ -179,14 +195,13 @@ record Booking(long holdId, int[] seats) {
   }
 
   private byte[] encodeHold(Status status, RandomGenerator random) {
-    ByteBuffer buffer =
-        allocateValue(HOLD_BYTES, random)
-            .putLong(holdId)
-            .put(status.encode())
-            .put((byte) seats.length);
-    for (int seat : seats) {
-      buffer.putInt(seat);
+    byte[] value = allocateValue(HOLD_BYTES, random);
+    LONG.set(value, 0, holdId);
+    value[Long.BYTES] = status.encode();
+    value[Long.BYTES + 1] = (byte) seats.length;
+    for (int index = 0; index < seats.length; index++) {
+      INT.set(value, HOLD_HEADER_BYTES + Integer.BYTES * index, seats[index]);
     }
-    return buffer.array();
+    return value;
   }
 }

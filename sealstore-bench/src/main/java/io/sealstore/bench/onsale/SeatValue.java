@@ -1,6 +1,5 @@
 package io.sealstore.bench.onsale;
 
-import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 
 /** The value of a seat record. {@code holdId} is 0 if the seat is free. */
@@ -10,15 +9,22 @@ record SeatValue(int seat, Status status, long holdId) {
   private static final int SIZE_BYTES = 64;
 
   static SeatValue decode(byte[] value) {
-    ByteBuffer buffer = ByteBuffer.wrap(value);
-    return new SeatValue(buffer.getInt(), Status.decode(buffer.get()), buffer.getLong());
+    return new SeatValue(
+        (int) Booking.INT.get(value, 0),
+        Status.decode(value[Integer.BYTES]),
+        (long) Booking.LONG.get(value, Integer.BYTES + 1));
   }
 
   byte[] encode(RandomGenerator random) {
-    return Booking.allocateValue(SIZE_BYTES, random)
-        .putInt(seat)
-        .put(status.encode())
-        .putLong(holdId)
-        .array();
+    byte[] value = Booking.allocateValue(SIZE_BYTES, random);
+    Booking.INT.set(value, 0, seat);
+    value[Integer.BYTES] = status.encode();
+    Booking.LONG.set(value, Integer.BYTES + 1, holdId);
+    return value;
+  }
+
+  boolean isEncodedIn(byte[] value) {
+    SeatValue other = decode(value);
+    return other.seat == seat && other.status == status && other.holdId == holdId;
   }
 }

@@ -193,7 +193,8 @@ public sealed interface ClientMessage extends Message {
 
     /** Returns the write of an unused key's record. */
     public Mutation createMutation() {
-      return isFence() ? Mutation.ofDelete(key.createRecordKey()) : key.createPut(refusal);
+      Key recordKey = key.createRecordKey();
+      return isFence() ? Mutation.ofDelete(recordKey) : key.createPut(recordKey, refusal);
     }
   }
 

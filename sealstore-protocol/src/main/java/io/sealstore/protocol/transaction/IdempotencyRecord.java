@@ -51,6 +51,11 @@ public record IdempotencyRecord(
   public static final Key ABSENT_KEY = Key.ofSystemTable("absent", new byte[0], new byte[0]);
 
   private static final String TABLE_NAME = "idempotency";
+  private static final List<Key> PARTITIONS =
+      IntStream.range(0, PARTITION_COUNT)
+          .mapToObj(index ->
+              Key.ofSystemTable(TABLE_NAME, Integer.toString(index).getBytes(UTF_8), new byte[0]))
+          .toList();
   private static final byte FORMAT_VERSION = 2;
   private static final byte FENCE_VERSION = 3;
   private static final byte REFUSAL_VERSION = 4;
@@ -77,18 +82,12 @@ public record IdempotencyRecord(
     byte[] sortKey = idempotencyKey.getBytes(UTF_8);
     var checksum = new CRC32C();
     checksum.update(sortKey);
-    return createKey((int) (checksum.getValue() % PARTITION_COUNT), sortKey);
-  }
-
-  private static Key createKey(int partition, byte[] sortKey) {
-    return Key.ofSystemTable(TABLE_NAME, Integer.toString(partition).getBytes(UTF_8), sortKey);
+    return PARTITIONS.get((int) (checksum.getValue() % PARTITION_COUNT)).withSortKey(sortKey);
   }
 
   /** Returns the first key of each partition. */
   public static List<Key> listPartitions() {
-    return IntStream.range(0, PARTITION_COUNT)
-        .mapToObj(index -> createKey(index, new byte[0]))
-        .toList();
+    return PARTITIONS;
   }
 
   /** Returns whether {@code value}, of the record of an idempotency key, is a fence. */

@@ -1,5 +1,7 @@
 package io.sealstore.protocol.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.Varint;
@@ -18,11 +20,12 @@ public record RequestKey(
     @Varint long deadlineMillis,
     @Varint long firstCallPosition) {
   public RequestKey {
+    Limits.checkLimit("sortKeyBytes", name.getBytes(UTF_8).length, Limits.MAX_SORT_KEY_BYTES);
     if (lifetimeMillis < 0
         || lifetimeMillis > Limits.MAX_TIME_TO_LIVE.toMillis()
         || deadlineMillis <= 0
         || firstCallPosition < 0
-        || IdempotencyRecord.createKey(name).getSortKeySize() == 0) {
+        || name.isEmpty()) {
       throw new IllegalArgumentException(
           "name=\"%s\", lifetimeMillis=%s, deadlineMillis=%s or firstCallPosition=%s is invalid"
               .formatted(name, lifetimeMillis, deadlineMillis, firstCallPosition));
@@ -52,13 +55,11 @@ public record RequestKey(
     return IdempotencyRecord.createKey(name);
   }
 
-  /** Returns the write of the key's record. */
-  public Mutation createPut(byte[] value) {
+  /** Returns the write of the key's record, whose key is {@code recordKey}. */
+  public Mutation createPut(Key recordKey, byte[] value) {
     return hasLifetime()
-        ? new Mutation(
-            createRecordKey(), Mutation.Kind.PUT_WITH_TIME_TO_LIVE, value, lifetimeMillis)
-        : new Mutation(
-            createRecordKey(), Mutation.Kind.PUT_WITH_EXPIRY_TIME, value, deadlineMillis);
+        ? new Mutation(recordKey, Mutation.Kind.PUT_WITH_TIME_TO_LIVE, value, lifetimeMillis)
+        : new Mutation(recordKey, Mutation.Kind.PUT_WITH_EXPIRY_TIME, value, deadlineMillis);
   }
 
   /** Returns the reads of a record that replay aborts once the request has ended. */

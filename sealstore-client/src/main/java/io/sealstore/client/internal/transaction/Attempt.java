@@ -1,22 +1,18 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
-import static java.util.Objects.requireNonNull;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.internal.request.RequestDispatcher;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
-import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's function: its snapshot (rule 8), its reads and its writes. */
@@ -31,19 +27,22 @@ final class Attempt {
   private long logId = LogIds.NONE;
   private long firstReadNanos;
 
-  /** The versions that were taken from {@link LastCommit}, until a reader confirms them. */
-  private List<Condition> reusedVersions = List.of();
+  /** The values of the read keys that are from {@link LastCommit}, until a reader confirms them. */
+  private List<VersionedValue> reusedValues = List.of();
 
   private boolean hasReusedWrites;
 
   /** The values at {@link #snapshot} that arrived with the previous attempt's conflict. */
-  private Map<Key, VersionedValue> prefetchedValues = Map.of();
+  private List<VersionedValue> prefetchedValues = List.of();
+
+  /** The writes of the previous attempt, which have the order of {@link #prefetchedValues}. */
+  private @Nullable WriteBuffer prefetchedWrites;
 
   /** That of the reply that has selected {@link #snapshot}. */
   private ReadTime snapshotTime = ReadTime.NONE;
 
   private boolean isSelectingSnapshot;
-  private @Nullable List<AttemptRead<?>> waitingReads;
+  private List<AttemptRead<?>> waitingReads = List.of();
 
   /** The number of calls of {@link #holdReads} that have not been released. */
   private int holdCount;
@@ -80,6 +79,10 @@ final class Attempt {
     return firstReadNanos;
   }
 
+  boolean hasSentRead() {
+    return isSelectingSnapshot;
+  }
+
   boolean hasUntrackedReads() {
     return hasUntrackedReads;
   }
@@ -111,14 +114,9 @@ final class Attempt {
    * Starts this attempt at the snapshot of {@code conflict}, which has the values of {@code
    * writes}.
    */
-  void acceptPrefetchedValues(List<Mutation> writes, CommitReply conflict) {
-    List<VersionedValue> values = conflict.values();
-    prefetchedValues = new HashMap<>();
-    for (int index = 0; index < values.size(); index++) {
-      if (!values.get(index).isOmitted()) {
-        prefetchedValues.put(writes.get(index).key(), values.get(index));
-      }
-    }
+  void acceptPrefetchedValues(WriteBuffer writes, CommitReply conflict) {
+    prefetchedWrites = writes;
+    prefetchedValues = List.copyOf(conflict.values());
     firstReadNanos = transaction.getSession().dispatcher.readClock();
     selectSnapshot(conflict.snapshot(), conflict.time());
     reads.addReply(conflict.time());
@@ -129,15 +127,16 @@ final class Attempt {
     if (failure != null || hasEnded || !read.isTracked) {
       return null;
     }
-    if (prefetchedValues.isEmpty()) {
+    if (prefetchedWrites == null) {
       return reuseWrites(keys);
-    }
-    if (!prefetchedValues.keySet().containsAll(keys)) {
-      return null;
     }
     List<VersionedValue> values = new ArrayList<>(keys.size());
     for (Key key : keys) {
-      VersionedValue value = requireNonNull(prefetchedValues.get(key));
+      int index = prefetchedWrites.findIndex(key);
+      VersionedValue value = index < 0 ? VersionedValue.OMITTED : prefetchedValues.get(index);
+      if (value.isOmitted()) {
+        return null;
+      }
       values.add(new VersionedValue(value.version(), value.value().clone(), value.expiryMillis()));
     }
     return values;
@@ -186,19 +185,16 @@ final class Attempt {
     }
     hasUntrackedReads |= !read.isTracked;
     if (mustReadsWait()) {
-      if (waitingReads == null) {
-        waitingReads = new ArrayList<>(1);
-      }
-      waitingReads.add(read);
+      waitingReads = AppendLists.appendAll(waitingReads, List.of(read));
       return;
     }
     RequestDispatcher dispatcher = transaction.getSession().dispatcher;
-    if (!reusedVersions.isEmpty()) {
+    if (!reusedValues.isEmpty()) {
       if (!read.isTracked) {
         transaction.getSnapshotPolicy().avoidValidation();
       }
       isSelectingSnapshot = true;
-      dispatcher.submitFirstRead(new ReuseConfirmation(this, reusedVersions));
+      dispatcher.submitFirstRead(new ReuseConfirmation(this, reads.copyKeys(), reusedValues));
       startRead(read);
     } else if (hasServedSnapshot()) {
       dispatcher.submitRequest(read);
@@ -265,12 +261,12 @@ final class Attempt {
   }
 
   private boolean hasServedSnapshot() {
-    return hasSnapshot() && reusedVersions.isEmpty();
+    return hasSnapshot() && reusedValues.isEmpty();
   }
 
   private void selectSnapshot(long servedSnapshot, ReadTime time) {
-    if (!reusedVersions.isEmpty()) {
-      reusedVersions = List.of();
+    if (!reusedValues.isEmpty()) {
+      reusedValues = List.of();
       firstReadNanos = transaction.getSession().dispatcher.getRecentNanos();
     }
     snapshot = servedSnapshot;
@@ -290,34 +286,34 @@ final class Attempt {
     if (!transaction.mayReuseWrites()
         || transaction.getOptions().minimumPosition().value() != 0
         || isSelectingSnapshot
-        || waitingReads != null
+        || !waitingReads.isEmpty()
         || hasServedSnapshot()
-        || reusedVersions.size() + keys.size() > LastCommit.MAX_KEY_COUNT) {
+        || reusedValues.size() + keys.size() > LastCommit.MAX_KEY_COUNT) {
       return null;
     }
     Session session = transaction.getSession();
     LastCommit lastCommit = session.lastCommit;
     long position = lastCommit.getPosition();
-    if ((hasSnapshot() ? position != snapshot : position < session.getKnownPosition())
+    if (keys.isEmpty()
+        || !lastCommit.mayContain(keys.get(0))
+        || (hasSnapshot() ? position != snapshot : position < session.getKnownPosition())
         || session.environment.getNanoTime() - lastCommit.getAcknowledgeNanos()
             >= RecentPosition.MAX_ORIGIN_AGE_NANOS) {
       return null;
     }
     List<VersionedValue> values = lastCommit.findValues(keys);
-    if (values == null || values.isEmpty()) {
+    if (values == null) {
       return null;
     }
     if (!hasReusedWrites) {
       hasReusedWrites = true;
-      reusedVersions = new ArrayList<>(keys.size());
+
       snapshot = position;
       logId = session.environment.getLogId();
       firstReadNanos = lastCommit.getAcknowledgeNanos();
       session.counters.reusedReads.increment();
     }
-    for (int index = 0; index < keys.size(); index++) {
-      reusedVersions.add(Condition.ofVersion(keys.get(index), values.get(index).version()));
-    }
+    reusedValues = AppendLists.appendAll(reusedValues, values);
     return values;
   }
 
@@ -333,8 +329,10 @@ final class Attempt {
 
   private void restartWaitingReads() {
     List<AttemptRead<?>> restartedReads = waitingReads;
-    waitingReads = null;
-    if (restartedReads != null) {
+    waitingReads = List.of();
+    if (restartedReads.size() == 1) {
+      startRead(restartedReads.get(0));
+    } else if (!restartedReads.isEmpty()) {
       KeyReadGroup.mergeReads(restartedReads).forEach(this::startRead);
     }
   }

@@ -45,6 +45,7 @@ abstract class AttemptRead<T> extends Request implements Runnable {
     } finally {
       attempt.releaseReads();
     }
+    attempt.transaction.limitStageWait();
   }
 
   abstract void processReply(ClientMessage reply);
@@ -57,5 +58,6 @@ abstract class AttemptRead<T> extends Request implements Runnable {
   @Override
   protected final void handleFailure(Reason reason, String detail) {
     attempt.failRead(this, new NotAppliedException(reason, null, detail));
+    attempt.transaction.limitStageWait();
   }
 }

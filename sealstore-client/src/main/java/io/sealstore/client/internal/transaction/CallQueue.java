@@ -100,8 +100,11 @@ final class CallQueue {
     synchronized (this) {
       checkOpen();
       isClosed = true;
+      if (tryEnqueue(onEnd)) {
+        return;
+      }
     }
-    runInOrder(onEnd);
+    onEnd.run();
   }
 
   private void checkOpen() {

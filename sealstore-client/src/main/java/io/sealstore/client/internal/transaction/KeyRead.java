@@ -12,6 +12,7 @@ import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single keys, in as many round trips as the sizes of keys and values require. */
@@ -88,22 +89,25 @@ final class KeyRead<T> extends AttemptRead<T> {
 
   /** {@code replyValues} belong to the keys of {@link #collectMissingKeys}. */
   private void acceptValues(List<VersionedValue> replyValues, ReadTime time) {
+    List<Key> requestedKeys = collectMissingKeys();
     int index = firstMissingIndex;
     for (int replyIndex = 0; replyIndex < replyValues.size(); replyIndex++, index++) {
       while (values[index] != null) {
         index++;
       }
-      if (!replyValues.get(replyIndex).isOmitted()) {
-        values[index] = replyValues.get(replyIndex);
-        receivedBytes += values[index].value().length;
+      VersionedValue value = replyValues.get(replyIndex);
+      if (!value.isOmitted()) {
+        values[index] = value;
+        receivedBytes += value.value().length;
         missingCount--;
-        if (values[index].isPresent()) {
-          attempt.reads.addExpiry(keys.get(index), values[index].expiryMillis(), time, isTracked);
-        }
-        if (isTracked) {
-          attempt.reads.addKey(keys.get(index));
+        if (value.isPresent()) {
+          attempt.reads.addExpiry(keys.get(index), value.expiryMillis(), time, isTracked);
         }
       }
+    }
+    if (isTracked) {
+      attempt.reads.addKeys(
+          missingCount == 0 ? requestedKeys : listReceivedKeys(requestedKeys, replyValues));
     }
     if (receivedBytes > maxBytes) {
       result.completeExceptionally(
@@ -112,6 +116,14 @@ final class KeyRead<T> extends AttemptRead<T> {
     } else {
       run();
     }
+  }
+
+  private static List<Key> listReceivedKeys(
+      List<Key> requestedKeys, List<VersionedValue> replyValues) {
+    return IntStream.range(0, replyValues.size())
+        .filter(index -> !replyValues.get(index).isOmitted())
+        .mapToObj(requestedKeys::get)
+        .toList();
   }
 
   /** Returns the keys of this read's next request. */

@@ -25,9 +25,7 @@ final class KeyReadGroup extends AttemptRead<Void> {
 
   /** Returns {@code reads}, with each {@link KeyRead} that fits merged into an earlier one. */
   static List<AttemptRead<?>> mergeReads(List<AttemptRead<?>> reads) {
-    if (reads.size() == 1) {
-      return reads;
-    }
+
     List<AttemptRead<?>> requests = new ArrayList<>();
     List<KeyRead<?>> members = new ArrayList<>();
     List<Key> keys = new ArrayList<>();

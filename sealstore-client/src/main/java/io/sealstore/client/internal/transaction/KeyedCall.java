@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
@@ -33,6 +34,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   private final TransactionOptions options;
   final IdempotencyKey key;
   final KeyId keyId;
+  final Key recordKey;
   private final long deadlineNanos;
   private final List<Retry> retries;
   private final CompletableFuture<TransactionResult<T>> result;
@@ -59,6 +61,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     this.retries = retries;
     this.result = result;
     this.keyId = key.keyId().map(KeyId::parseId).orElseGet(() -> KeyId.ofKey(key, LogIds.NONE));
+    this.recordKey = keyId.key().createRecordKey();
     if (!keyId.key().name().equals(key.name())
         || keyId.key().hasLifetime() == key.deadline().isPresent()) {
       throw new IllegalArgumentException("keyId is not that of idempotencyKey=" + key.name());
@@ -101,7 +104,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     if (!writes.isEmpty()) {
       byte[] value =
           new IdempotencyRecord(key.fingerprint(), writes.getStoredResult()).encodeValue();
-      writes.putInternalRecord(keyId.key().createPut(value));
+      writes.putInternalRecord(keyId.key().createPut(recordKey, value));
     }
   }
 
@@ -133,7 +136,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   /** Ends the call with the key's stored outcome, or runs {@code onUnused} if there is none. */
   void lookUpOutcome(Runnable onUnused) {
     var unused =
-        new RecordLookup(session, options, deadlineNanos, keyId.key().createRecordKey())
+        new RecordLookup(session, options, deadlineNanos, recordKey)
             .startRequest()
             .handle((record, failure) -> {
               if (failure != null) {

@@ -29,6 +29,11 @@ final class LastCommit {
   private static final int DELETED = -1;
   private static final int MAX_SKIP_COUNT = 1024;
 
+  /**
+   * A Bloom filter of the keys, which spares most other transactions the cache misses of a search.
+   */
+  private long keyFilter;
+
   private byte[] bytes = {};
   private int sizeBytes;
 
@@ -61,6 +66,7 @@ final class LastCommit {
     preparedSequence = sequence;
     position = NO_POSITION;
     sizeBytes = 0;
+    keyFilter = 0;
     List<Mutation> mutations = writes.getMutations();
     if (mutations.size() > MAX_KEY_COUNT || writes.getSizeBytes() > MAX_BYTES) {
       return;
@@ -74,6 +80,7 @@ final class LastCommit {
       Mutation mutation = mutations.get(index);
       // Only the gateway knows when the record expires, which a read returns.
       if (!mutation.hasExpiry()) {
+        keyFilter |= 1L << mutation.key().getHash();
         byte[] key = mutation.key().getEncoded();
         output
             .putInt(key.length)
@@ -96,6 +103,10 @@ final class LastCommit {
     }
     position = commitPosition;
     acknowledgeNanos = nowNanos;
+  }
+
+  boolean mayContain(Key key) {
+    return (keyFilter & 1L << key.getHash()) != 0;
   }
 
   /** Returns null unless the commit wrote each of {@code keys}. */

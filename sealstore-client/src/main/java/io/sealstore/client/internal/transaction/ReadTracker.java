@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadTracker {
   private record ScannedRange(Key partition, SortKeyRange range) {}
 
-  private List<Key> keys = new ArrayList<>();
+  private List<Key> keys = List.of();
   private @Nullable List<ScannedRange> ranges;
 
   private long earliestExpiryMillis = Validity.NEVER;
@@ -65,7 +65,16 @@ final class ReadTracker {
   }
 
   void addKey(Key key) {
-    keys.add(key);
+    addKeys(List.of(key));
+  }
+
+  /** Takes ownership of {@code newKeys}, unless that is immutable. */
+  void addKeys(List<Key> newKeys) {
+    keys = AppendLists.appendAll(keys, newKeys);
+  }
+
+  List<Key> copyKeys() {
+    return List.copyOf(keys);
   }
 
   void addRange(Key partition, SortKeyRange range) {
@@ -77,7 +86,7 @@ final class ReadTracker {
 
   /** Forgets every read but that of {@code key}. */
   void retainKey(Key key) {
-    keys.retainAll(List.of(key));
+    keys = keys.contains(key) ? List.of(key) : List.of();
     ranges = null;
   }
 
@@ -102,6 +111,9 @@ final class ReadTracker {
 
   /** Throws {@link IllegalArgumentException} if there are too many reads. */
   ReadSet createReadSet() {
+    if (earliestExpiryMillis == Validity.NEVER) {
+      return collectReads();
+    }
     return new ReadTime(0, logTimeMillis, earliestExpiryMillis, validUntilMillis, hasUnpurgedRecord)
         .bindReads(collectReads(), reservationId);
   }

@@ -1,10 +1,11 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
-import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
 
 /**
@@ -12,11 +13,13 @@ import java.util.List;
  * values that its function has seen must have the same versions there (rule 8).
  */
 final class ReuseConfirmation extends AttemptRead<Void> {
-  private final List<Condition> conditions;
+  private final List<Key> keys;
+  private final List<VersionedValue> values;
 
-  ReuseConfirmation(Attempt attempt, List<Condition> conditions) {
+  ReuseConfirmation(Attempt attempt, List<Key> keys, List<VersionedValue> values) {
     super(attempt, /* isTracked= */ true);
-    this.conditions = conditions;
+    this.keys = keys;
+    this.values = values;
   }
 
   @Override
@@ -26,21 +29,17 @@ final class ReuseConfirmation extends AttemptRead<Void> {
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    return new ReadRequest(
-        requestId,
-        priority,
-        addRefusedTime(attempt.createSelector()),
-        conditions.stream().map(Condition::key).toList());
+    return new ReadRequest(requestId, priority, addRefusedTime(attempt.createSelector()), keys);
   }
 
   @Override
   void processReply(ClientMessage message) {
     var reply = (ReadReply) message;
-    for (int index = 0; index < conditions.size(); index++) {
-      if (reply.values().get(index).version() != conditions.get(index).version()) {
+    for (int index = 0; index < keys.size(); index++) {
+      if (reply.values().get(index).version() != values.get(index).version()) {
         handleFailure(
             Reason.SNAPSHOT_TOO_OLD,
-            "key=" + conditions.get(index).key() + " has changed since this client wrote it");
+            "key=" + keys.get(index) + " has changed since this client wrote it");
         return;
       }
     }

@@ -50,7 +50,8 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   public <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runReadOnly(
       TransactionOptions options, Function<AsyncReadTransaction, CompletionStage<T>> function) {
     rejectIdempotencyKey("runReadOnly", options);
-    return new TransactionRunner<T>(this, options, tx -> function.apply(tx.getSnapshotView()))
+    return new TransactionRunner<T>(
+            this, options, function.compose(AsyncTransaction::getSnapshotView))
         .startTransaction();
   }
 

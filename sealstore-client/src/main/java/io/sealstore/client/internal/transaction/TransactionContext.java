@@ -17,6 +17,12 @@ interface TransactionContext {
   /** Returns whether the current attempt may read from the session's {@link LastCommit}. */
   boolean mayReuseWrites();
 
+  /**
+   * Fails the transaction at its deadline if the function's stage is still incomplete then. While a
+   * read is outstanding, its timeout does that, so most attempts need no timer of their own.
+   */
+  void limitStageWait();
+
   /** Commits the attempt of a transaction that has no function. */
   CompletableFuture<Position> commitSingleAttempt();
 }

@@ -45,7 +45,10 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
   private Attempt attempt = new Attempt(this);
-  private final Contender contender;
+
+  /** Null until an attempt has conflicted. */
+  private @Nullable Contender contender;
+
   private final List<Retry> retries = new ArrayList<>();
 
   /** From the first read of the last attempt to its commit request. */
@@ -56,6 +59,10 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private final @Nullable KeyedCall<T> keyedCall;
   private @Nullable CommitReply conflictReply;
+
+  /** Whether the deadline can end the wait for the stage of the current attempt's function. */
+  private boolean isAwaitingStage;
+
   private @Nullable StageWait stageWait;
   private @Nullable T functionValue;
   private @Nullable Throwable functionError;
@@ -68,7 +75,7 @@ final class TransactionRunner<T extends @Nullable Object>
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
     this.snapshotPolicy = new SnapshotPolicy(session, options);
-    this.contender = new Contender(session, options, deadlineNanos);
+
     this.function = function;
     IdempotencyKey key = options.idempotencyKey();
     this.keyedCall =
@@ -87,11 +94,15 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   CompletableFuture<TransactionResult<T>> startTransaction() {
-    if (keyedCall == null) {
-      session.dispatcher.dispatchTask(this::startAttempt, result);
-      return result;
+    if (keyedCall != null) {
+      return keyedCall.startCall(this::startAttempt, this::finishAsDuplicate, result);
     }
-    return keyedCall.startCall(this::startAttempt, this::finishAsDuplicate, result);
+    if (function instanceof BlockingStage.Starter) {
+      startAttempt(); // This uses no state of the session, and saves a wake-up of each thread.
+    } else {
+      session.dispatcher.dispatchTask(this::startAttempt, result);
+    }
+    return result;
   }
 
   @Override
@@ -127,7 +138,9 @@ final class TransactionRunner<T extends @Nullable Object>
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
-    contender.finishAttempt(reply);
+    if (contender != null) {
+      contender.finishAttempt(reply);
+    }
     if (keyedCall != null && outcome.isPastDeadline()) {
       keyedCall.handlePastDeadline();
       return;
@@ -152,7 +165,9 @@ final class TransactionRunner<T extends @Nullable Object>
 
   @Override
   public void handleFailure(RuntimeException failure) {
-    contender.abandonTurn();
+    if (contender != null) {
+      contender.abandonTurn();
+    }
     if (failure instanceof NotAppliedException notApplied
         && notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD
         && canRetry()) {
@@ -172,6 +187,14 @@ final class TransactionRunner<T extends @Nullable Object>
         && options.idempotencyKey() == null
         && options.readMode() == ReadMode.OPTIMISTIC
         && options.maxAttemptCount() == Integer.MAX_VALUE;
+  }
+
+  @Override
+  public void limitStageWait() {
+    if (isAwaitingStage && stageWait == null) {
+      stageWait = new StageWait(session, deadlineNanos, this::abandonAttempt);
+      session.dispatcher.startWait(stageWait);
+    }
   }
 
   @Override
@@ -203,22 +226,22 @@ final class TransactionRunner<T extends @Nullable Object>
     Attempt started = attempt;
     idempotencyRecord = null;
     stageWait = null;
-    if (options.idempotencyKey() != null) {
-      idempotencyLookup = deferIdempotencyRead(started, options.idempotencyKey());
+    if (keyedCall != null) {
+      idempotencyLookup = deferIdempotencyRead(started, keyedCall.recordKey);
     }
     started.holdReads();
     try {
       CompletionStage<T> stage = requireNonNull(function).apply(new ReadWriteView(started));
-      if (!(stage instanceof BlockingStage)) {
-        stageWait = new StageWait(session, deadlineNanos, this::abandonAttempt);
-        session.dispatcher.startWait(stageWait);
-      }
+      isAwaitingStage = !(stage instanceof BlockingStage);
       // Unlike whenComplete, handle creates no exception with a stack trace for a failed stage.
       var unused = stage.handle(this::handleFunctionResult);
     } catch (Throwable error) {
       handleFunctionResult(null, error);
     } finally {
       started.releaseReads();
+    }
+    if (!started.hasSentRead()) {
+      limitStageWait();
     }
   }
 
@@ -236,12 +259,12 @@ final class TransactionRunner<T extends @Nullable Object>
    * The function of a repeat sees no value, because the attempt ends before its first read does.
    */
   private static CompletableFuture<VersionedValue> deferIdempotencyRead(
-      Attempt attempt, IdempotencyKey key) {
+      Attempt attempt, Key recordKey) {
     var read =
         new KeyRead<>(
             attempt,
             /* isTracked= */ true,
-            List.of(IdempotencyRecord.createKey(key.name())),
+            List.of(recordKey),
             /* maxBytes= */ Long.MAX_VALUE,
             (keys, values) -> values[0]);
     attempt.deferRead(read);
@@ -278,6 +301,7 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void awaitIdempotencyLookup() {
+    isAwaitingStage = false;
     if (stageWait != null && !session.dispatcher.endWait(stageWait)) {
       return; // The transaction has failed.
     }
@@ -294,7 +318,7 @@ final class TransactionRunner<T extends @Nullable Object>
             idempotencyRecord = error == null ? record : null;
             functionError = Failures.unwrapError(error);
             if (idempotencyRecord != null) {
-              attempt.retainRead(requireNonNull(keyedCall).keyId.key().createRecordKey());
+              attempt.retainRead(requireNonNull(keyedCall).recordKey);
             }
           }
           finishAttempt();
@@ -313,7 +337,9 @@ final class TransactionRunner<T extends @Nullable Object>
     } else if (isCommit) {
       commitAttempt();
     } else {
-      contender.declineTurn();
+      if (contender != null) {
+        contender.declineTurn();
+      }
       finishWithoutWrites();
     }
   }
@@ -357,7 +383,7 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void commitAttempt(long snapshot) {
-    var contention = new Contention(contender.getReservationId(), !canRetry());
+    var contention = new Contention(getReservationId(), !canRetry());
     var commit =
         new Commit(
             session,
@@ -419,6 +445,7 @@ final class TransactionRunner<T extends @Nullable Object>
         new Retry(
             outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
             Optional.ofNullable(ReadTracker.toCallerKey(conflictKey)));
+    Contender contender = getContender();
     boolean needsTurn = contender.recordConflict(outcome, attemptNanos);
     if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
       // No write has invalidated this attempt, so its record is sent again.
@@ -461,8 +488,7 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private boolean isIdempotencyRecord(@Nullable Key key) {
-    return options.idempotencyKey() != null
-        && IdempotencyRecord.createKey(options.idempotencyKey().name()).equals(key);
+    return keyedCall != null && keyedCall.recordKey.equals(key);
   }
 
   /** A fence changes nothing that the function has read, so it does not fail the last attempt. */
@@ -500,13 +526,24 @@ final class TransactionRunner<T extends @Nullable Object>
 
   /** Completes this transaction as a repeat, or runs {@code onUnused} if its key is unused. */
   private void lookUpDuplicate(Runnable onUnused) {
-    var unused = result.whenComplete((value, failure) -> contender.abandonTurn());
+    var unused = result.whenComplete((value, failure) -> getContender().abandonTurn());
     requireNonNull(keyedCall).lookUpOutcome(onUnused);
   }
 
   private void retryInTurn(long position, Retry retry) {
     snapshotPolicy.preferPosition(position);
     retryTransaction(retry);
+  }
+
+  private Contender getContender() {
+    if (contender == null) {
+      contender = new Contender(session, options, deadlineNanos);
+    }
+    return contender;
+  }
+
+  private long getReservationId() {
+    return contender == null ? Contention.NO_RESERVATION : contender.getReservationId();
   }
 
   private boolean canRetry() {
@@ -531,14 +568,14 @@ final class TransactionRunner<T extends @Nullable Object>
       return;
     }
     session.counters.retries.increment();
-    snapshotPolicy.startRetry(contender.getReservationId());
+    snapshotPolicy.startRetry(getReservationId());
     retries.add(retry);
     prepareLastAttempt();
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
     if (conflictReply != null) {
-      attempt.acceptPrefetchedValues(failedAttempt.writes.getMutations(), conflictReply);
+      attempt.acceptPrefetchedValues(failedAttempt.writes, conflictReply);
     }
     conflictReply = null;
     startAttempt();

@@ -233,7 +233,10 @@ final class WriteBuffer implements WriteOperations {
     }
   }
 
-  private int findIndex(Key key) {
+  /**
+   * Returns the index of {@code key} in {@link #getMutations}, or -1. Needs the lock or the seal.
+   */
+  int findIndex(Key key) {
     if (indexesByKey != null) {
       return indexesByKey.getOrDefault(key, -1);
     }
