@@ -118,6 +118,17 @@ public final class Key implements Comparable<Key> {
     return HEADER_BYTES + bytes[keyOffset] + partitionKeyBytes;
   }
 
+  /** Internal. Validates the prefix of a key that is not a counter's, and returns its size. */
+  public static int checkRecordPrefix(byte[] bytes, int keyOffset) {
+    int prefixSize = readPrefixSize(bytes, keyOffset);
+    int tableBytes = bytes[keyOffset];
+    if (tableBytes <= 0 || bytes[keyOffset + HEADER_BYTES] == COUNTER_TABLE_PREFIX) {
+      throw new IllegalArgumentException("key has no table name, or is a counter");
+    }
+    checkSizes(tableBytes, prefixSize - HEADER_BYTES - tableBytes, 0);
+    return prefixSize;
+  }
+
   /** Rejects a result of {@link #readPrefixSize} that no key has. */
   public static void checkPrefixSize(int prefixSize) {
     if (prefixSize <= HEADER_BYTES || prefixSize > MAX_PREFIX_BYTES) {

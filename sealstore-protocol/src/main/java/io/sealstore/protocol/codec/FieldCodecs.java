@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,14 @@ final class FieldCodecs {
 
   static void writeKey(ByteBuf output, Key key) {
     writeBytes(output, key.getEncoded());
+  }
+
+  static TransactionRecord readTransaction(ByteBuf input) {
+    return TransactionRecord.wrapEncoded(readBytes(input));
+  }
+
+  static void writeTransaction(ByteBuf output, TransactionRecord record) {
+    writeBytes(output, record.getEncoded());
   }
 
   static Object readEnum(Object[] constants, ByteBuf input) {

@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
@@ -28,13 +29,22 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
   /** The suffix of the methods in {@link FieldCodecs} for each type that has no fields. */
   private static final Map<Class<?>, String> LEAF_NAMES =
       Map.of(
-          boolean.class, "Boolean",
-          int.class, "Int",
-          long.class, "Long",
-          byte[].class, "Bytes",
-          long[].class, "Longs",
-          String.class, "String",
-          Key.class, "Key");
+          boolean.class,
+          "Boolean",
+          int.class,
+          "Int",
+          long.class,
+          "Long",
+          byte[].class,
+          "Bytes",
+          long[].class,
+          "Longs",
+          String.class,
+          "String",
+          Key.class,
+          "Key",
+          TransactionRecord.class,
+          "Transaction");
 
   static TypeCodec composeCodec(Type type, int version) throws ReflectiveOperationException {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {

@@ -119,7 +119,7 @@ public sealed interface ClientMessage extends Message {
       implements ClientMessage {
     public CommitRequest {
       if (!conditions.isEmpty()) {
-        if (!transaction.reads().isEmpty() || transaction.isCancellation()) {
+        if (transaction.hasReads() || transaction.isCancellation()) {
           throw new IllegalArgumentException(
               "a transaction with conditions must write and not read");
         }

@@ -106,17 +106,12 @@ public record Mutation(Key key, Kind kind, byte[] value, @Varint long millis) {
     return kind == Kind.PUT_WITH_TIME_TO_LIVE || kind == Kind.PUT_WITH_EXPIRY_TIME;
   }
 
-  /** Returns the expiry time if the time is {@code nowMillis}, or {@link #NO_EXPIRY}. */
-  public long computeExpiryMillis(long nowMillis) {
-    return kind == Kind.PUT_WITH_TIME_TO_LIVE ? nowMillis + millis : millis;
-  }
-
   /** Returns what this mutation counts towards {@link Limits#MAX_TRANSACTION_BYTES}. */
   public int getSizeBytes() {
     return key.getEncoded().length + value.length;
   }
 
-  private static void checkMillis(Kind kind, long millis) {
+  static void checkMillis(Kind kind, long millis) {
     long maxMillis =
         switch (kind) {
           case PUT_WITH_TIME_TO_LIVE -> Limits.MAX_TIME_TO_LIVE.toMillis();

@@ -61,8 +61,7 @@ public record ReadSet(long[] keyHashes, List<RangeRead> ranges, List<Validity> o
   public long getSizeBytes() {
     long sizeBytes = (long) keyHashes.length * Long.BYTES;
     for (int index = 0; index < ranges.size(); index++) {
-      SortKeyRange range = ranges.get(index).range();
-      sizeBytes += Long.BYTES + range.from().length + range.to().length;
+      sizeBytes += ranges.get(index).getSizeBytes();
     }
     return sizeBytes;
   }

@@ -1,11 +1,17 @@
 package io.sealstore.protocol.codec;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,6 +47,7 @@ final class ValueGenerator {
       case "long[]" -> LongStream.generate(this::generateLong).limit(random.nextInt(7)).toArray();
       case "String" -> "tëxt" + generateLong();
       case "Key" -> generateKey();
+      case "TransactionRecord" -> generateTransaction();
       default -> throw new IllegalArgumentException("type=" + type + " has no generator");
     };
   }
@@ -72,6 +79,23 @@ final class ValueGenerator {
     byte[] bytes = new byte[random.nextInt(10) == 0 ? random.nextInt(120, 136) : random.nextInt(4)];
     random.nextBytes(bytes);
     return bytes;
+  }
+
+  /** A received record has no decoded copy of its reads and mutations. */
+  private TransactionRecord generateTransaction() {
+    var record =
+        new TransactionRecord(
+            (TransactionId) generateValue(TransactionId.class),
+            generateLong(),
+            generateLong(),
+            (ReadSet) generateValue(ReadSet.class),
+            generateList(Mutation.class),
+            generateList(CounterUpdate.class));
+    return TransactionRecord.wrapEncoded(record.getEncoded());
+  }
+
+  private <T> List<T> generateList(Class<T> type) {
+    return Stream.generate(() -> type.cast(generateValue(type))).limit(random.nextInt(4)).toList();
   }
 
   private Key generateKey() {

@@ -3,6 +3,7 @@ package io.sealstore.simulator.fuzz;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sealstore.Key;
 import io.sealstore.Position;
@@ -44,7 +45,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ClientRequestFuzzTest {
   private static final int REQUEST_COUNT = 8000;
   private static final int REQUEST_ID_OFFSET = 1;
-  private static final int CLIENT_ID_OFFSET = 11;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Integer.getInteger("fuzz.seedCount", 3));
@@ -210,8 +210,8 @@ class ClientRequestFuzzTest {
       byte[] input = mutator.mutateInput(original);
       if (input.length == original.length && input[0] == original[0]) {
         ByteBuffer fields = Entries.wrap(input).putLong(REQUEST_ID_OFFSET, requestId);
-        if (sample instanceof CommitRequest) {
-          fields.putLong(CLIENT_ID_OFFSET, requestId);
+        if (sample instanceof CommitRequest commit) {
+          fields.putLong(findClientIdOffset(original, commit.transaction()), requestId);
         }
         try {
           return MessageCodec.readMessage(Unpooled.wrappedBuffer(input));
@@ -220,6 +220,11 @@ class ClientRequestFuzzTest {
         }
       }
     }
+  }
+
+  private static int findClientIdOffset(byte[] message, TransactionRecord record) {
+    return ByteBufUtil.indexOf(
+        Unpooled.wrappedBuffer(record.getEncoded()), Unpooled.wrappedBuffer(message));
   }
 
   private static List<Member> listMembers(SimulatedCluster cluster) {

@@ -2,13 +2,13 @@ package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
+import io.sealstore.protocol.transaction.StoredValues;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
-import io.sealstore.transaction.format.Bytes;
 import io.sealstore.transaction.format.MutationSink;
-import io.sealstore.transaction.format.StoredValues;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.VerifyingCursor;
 import java.nio.ByteBuffer;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealstore.log.client.BarrierTime;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -66,10 +67,14 @@ public final class BatchEntry {
   public static byte[] encodeEntry(
       long gatewayIncarnation, long batchId, BatchStamp stamp, List<TransactionRecord> records) {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, records.size()));
-    ByteBuffer section = ConflictSectionWriter.encodeSection(records, stamp.isMemoryFull());
-    int payloadBytes = Payload.computeSizeBytes(records);
-    ByteBuffer output = writeHeader(EntryKind.BATCH, stamp, origins, section, payloadBytes);
-    Payload.writeFragments(output, records, stamp.expiryBaseMillis());
+    int payloadBytes = 0;
+    for (TransactionRecord record : records) {
+      payloadBytes += record.getPayloadBytes();
+    }
+    ByteBuffer output = writeHeader(EntryKind.BATCH, stamp, origins, records, payloadBytes);
+    for (TransactionRecord record : records) {
+      record.writeFragments(output, stamp.expiryBaseMillis());
+    }
     return output.array();
   }
 
@@ -79,11 +84,7 @@ public final class BatchEntry {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, 0));
     ByteBuffer output =
         writeHeader(
-            EntryKind.PAYLOAD_PART,
-            BatchStamp.NONE,
-            origins,
-            encodeNoRecords(),
-            fragments.remaining());
+            EntryKind.PAYLOAD_PART, BatchStamp.NONE, origins, List.of(), fragments.remaining());
     return reference.writeReference(output).put(fragments).array();
   }
 
@@ -95,34 +96,30 @@ public final class BatchEntry {
       TransactionRecord record,
       PartReference reference) {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, 1));
-    ByteBuffer section = ConflictSectionWriter.encodeSection(List.of(record), stamp.isMemoryFull());
-    ByteBuffer output = writeHeader(EntryKind.SPLIT_BATCH, stamp, origins, section, 0);
+    ByteBuffer output = writeHeader(EntryKind.SPLIT_BATCH, stamp, origins, List.of(record), 0);
     return reference.writeReference(output).putLong(stamp.expiryBaseMillis()).array();
   }
 
   public static byte[] encodePartDiscard() {
-    return writeHeader(EntryKind.PART_DISCARD, BatchStamp.NONE, List.of(), encodeNoRecords(), 0)
-        .array();
+    return writeHeader(EntryKind.PART_DISCARD, BatchStamp.NONE, List.of(), List.of(), 0).array();
   }
 
   /** Ends the records of user tables that have at most {@code expireWithinMillis} left. */
   public static byte[] encodeTimeReset(BarrierTime time, long expireWithinMillis) {
     var stamp = new BatchStamp(time.passedMillis(), 0, /* isMemoryFull= */ false, time);
-    return writeHeader(EntryKind.TIME_RESET, stamp, List.of(), encodeNoRecords(), 0)
+    return writeHeader(EntryKind.TIME_RESET, stamp, List.of(), List.of(), 0)
         .putLong(expireWithinMillis)
         .array();
   }
 
   public static byte[] encodeTimeImport(TimeHistory history) {
     byte[] trailer = RecordCodec.encode(history);
-    ByteBuffer section = encodeNoRecords();
-    ByteBuffer body = ByteBuffer.allocate(section.remaining() + trailer.length);
-    body.put(section).put(trailer).flip();
-    return writeHeader(EntryKind.TIME_IMPORT, BatchStamp.NONE, List.of(), body, 0).array();
-  }
-
-  private static ByteBuffer encodeNoRecords() {
-    return ConflictSectionWriter.encodeSection(List.of(), /* isMemoryFull= */ false);
+    ByteBuffer output =
+        allocateEntry(
+            EntryKind.TIME_IMPORT, BatchStamp.NONE, List.of(), Short.BYTES + trailer.length, 0);
+    return ConflictSection.writeSection(output, List.of(), /* isMemoryFull= */ false)
+        .put(trailer)
+        .array();
   }
 
   private static ByteBuffer getHeaderBody(byte[] entry) {
@@ -146,22 +143,34 @@ public final class BatchEntry {
   }
 
   /** Allocates an entry, and returns a buffer that is positioned after its conflict section. */
-  static ByteBuffer writeHeader(
+  private static ByteBuffer writeHeader(
       EntryKind kind,
       BatchStamp stamp,
       List<BatchOrigin> origins,
-      ByteBuffer section,
+      List<TransactionRecord> records,
+      int payloadBytes) {
+    int sectionBytes = ConflictSection.computeSizeBytes(records);
+    ByteBuffer output = allocateEntry(kind, stamp, origins, sectionBytes, payloadBytes);
+    return ConflictSection.writeSection(output, records, stamp.isMemoryFull());
+  }
+
+  /** Returns a buffer that is positioned at the conflict section of a new entry. */
+  static ByteBuffer allocateEntry(
+      EntryKind kind,
+      BatchStamp stamp,
+      List<BatchOrigin> origins,
+      int sectionBytes,
       int payloadBytes) {
     int headerBytes =
         FIXED_HEADER_BYTES
             + BatchOrigin.computeSizeBytes(origins)
-            + section.remaining()
+            + sectionBytes
             + getTrailerBytes(kind, EntryKind.FORMAT_VERSION);
     ByteBuffer output = kind.allocateEntry(headerBytes, payloadBytes);
     output.putInt(payloadBytes).putLong(stamp.timeMillis());
     output.putLong(stamp.barrierTime().passedMillis()).putLong(stamp.barrierTime().offset());
     BatchOrigin.writeOrigins(output, origins);
-    return output.put(section);
+    return output;
   }
 
   private static int getFixedHeaderBytes(int version) {

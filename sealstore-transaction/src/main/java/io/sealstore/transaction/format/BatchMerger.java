@@ -57,8 +57,9 @@ public final class BatchMerger implements EntryMerger {
     section.putShort(0, (short) recordCount);
     var barrierTime = new BarrierTime(barrierOffset, passedMillis, Long.MAX_VALUE);
     var stamp = new BatchStamp(timeMillis, 0, /* isMemoryFull= */ false, barrierTime);
-    return BatchEntry.writeHeader(
-            EntryKind.BATCH, stamp, origins, section.flip(), fragments.position())
+    return BatchEntry.allocateEntry(
+            EntryKind.BATCH, stamp, origins, section.position(), fragments.position())
+        .put(section.flip())
         .put(fragments.flip())
         .array();
   }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.format;
 
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.codec.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,39 +1,32 @@
 package io.sealstore.transaction.format;
 
-import static io.sealstore.transaction.format.ConflictSectionWriter.ALL_FLAGS;
-import static io.sealstore.transaction.format.ConflictSectionWriter.ALL_VALIDITY_FIELDS;
-import static io.sealstore.transaction.format.ConflictSectionWriter.FIXED_RECORD_BYTES;
-import static io.sealstore.transaction.format.ConflictSectionWriter.FLAGS_OFFSET;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HASH_COUNT_OFFSET;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_COUNTERS;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_DEADLINE;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_MAXIMUMS;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_ORIGIN_POSITION;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_PIN;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_RANGES;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_VALIDITY;
-import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_VALID_UNTIL;
-import static io.sealstore.transaction.format.ConflictSectionWriter.IS_PURGE;
-import static io.sealstore.transaction.format.ConflictSectionWriter.READ_END_OFFSET;
-import static io.sealstore.transaction.format.ConflictSectionWriter.RUN_COUNT_OFFSET;
-import static io.sealstore.transaction.format.ConflictSectionWriter.WRITE_START_OFFSET;
+import static io.sealstore.protocol.transaction.RecordFormat.FIXED_RECORD_BYTES;
+import static io.sealstore.protocol.transaction.RecordFormat.FLAGS_OFFSET;
+import static io.sealstore.protocol.transaction.RecordFormat.HASH_COUNT_OFFSET;
+import static io.sealstore.protocol.transaction.RecordFormat.IS_PURGE;
+import static io.sealstore.protocol.transaction.RecordFormat.READ_END_OFFSET;
+import static io.sealstore.protocol.transaction.RecordFormat.RUN_COUNT_OFFSET;
+import static io.sealstore.protocol.transaction.RecordFormat.WRITE_START_OFFSET;
 
-import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.transaction.CounterUpdate;
-import io.sealstore.protocol.transaction.RangeRead;
-import io.sealstore.protocol.transaction.SortKeyRange;
-import io.sealstore.protocol.transaction.Validity;
-import java.util.ArrayList;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.transaction.OptionalFields;
+import io.sealstore.protocol.transaction.RecordFormat;
+import io.sealstore.protocol.transaction.SortKeyLists;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * A reusable decoder of the format of {@link ConflictSectionWriter}. It validates a whole section
- * before any of it is used, and allocates only for range reads, counter updates and validities. Key
- * hashes, runs and non-empty sort key lists are each numbered across the records of the section.
+ * A reusable decoder of a {@code u16} count and that many {@linkplain RecordFormat conflict
+ * records}. It validates a whole section before any of it is used, and allocates only for range
+ * reads, counter updates and validities. Key hashes, runs and non-empty sort key lists are each
+ * numbered across the records of the section.
  */
 public final class ConflictSection {
   private static final int INITIAL_KEY_CAPACITY = 64;
@@ -48,6 +41,24 @@ public final class ConflictSection {
   private long[] hashes = new long[INITIAL_KEY_CAPACITY];
   private int[] runOffsets = new int[INITIAL_KEY_CAPACITY];
   private int[] listOffsets = new int[INITIAL_KEY_CAPACITY];
+
+  static int computeSizeBytes(List<TransactionRecord> records) {
+    int sizeBytes = Short.BYTES;
+    for (TransactionRecord record : records) {
+      sizeBytes += record.getConflictBytes();
+    }
+    return sizeBytes;
+  }
+
+  static ByteBuffer writeSection(
+      ByteBuffer output, List<TransactionRecord> records, boolean isMemoryFull) {
+    Limits.checkLimit("recordCount", records.size(), Position.MAX_RECORDS_PER_ENTRY);
+    output.putShort((short) records.size());
+    for (TransactionRecord record : records) {
+      record.writeConflictRecord(output, isMemoryFull);
+    }
+    return output;
+  }
 
   /**
    * Decodes the section that starts at {@code offset} of {@code input} and returns its end offset.
@@ -71,7 +82,7 @@ public final class ConflictSection {
         decodeRecord(records[index]);
       }
       Limits.checkLimit("sectionEnd", cursor, input.length);
-    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | BufferUnderflowException e) {
       throw new MalformedDataException(
           "invalid conflict section at byteOffset=" + cursor + ": " + e.getMessage(), e);
     }
@@ -184,16 +195,13 @@ public final class ConflictSection {
   }
 
   private void decodeOptionalFields(RecordView record, int flags) {
-    Limits.checkLimit("flags", flags & 0xFF, ALL_FLAGS);
-    // The lists of a reused view are empty while its flags are 0, even after an exception.
-    record.flags |= flags;
-    if ((flags & HAS_ORIGIN_POSITION) != 0) {
-      record.originPosition = readLong();
-    }
-    record.ranges = (flags & HAS_RANGES) != 0 ? decodeRanges() : List.of();
-    record.counterUpdates =
-        (flags & HAS_COUNTERS) != 0 ? decodeCounterUpdates((flags & HAS_MAXIMUMS) != 0) : List.of();
-    record.validity = (flags & HAS_VALIDITY) != 0 ? decodeValidity() : Validity.UNLIMITED;
+    ByteBuffer input = Entries.wrap(bytes).position(cursor);
+    OptionalFields fields = OptionalFields.readFields(input, flags, record.getSnapshot());
+    cursor = input.position();
+    record.originPosition = fields.originPosition();
+    record.ranges = fields.ranges();
+    record.counterUpdates = fields.counterUpdates();
+    record.validity = fields.validity();
     if ((flags & IS_PURGE) != 0) {
       record.listEnd = record.listStart; // A purge conflicts with no range read.
     }
@@ -204,49 +212,8 @@ public final class ConflictSection {
     }
   }
 
-  private Validity decodeValidity() {
-    int fields = bytes[cursor++] & 0xFF;
-    Limits.checkLimit("validityFields", fields, ALL_VALIDITY_FIELDS);
-    return new Validity(
-        (fields & HAS_VALID_UNTIL) != 0 ? readLong() : Validity.NEVER,
-        (fields & HAS_DEADLINE) != 0 ? readLong() : Validity.NEVER,
-        (fields & HAS_DEADLINE) != 0 ? readLong() : 0,
-        (fields & HAS_PIN) != 0 ? readLong() : Validity.NO_PIN);
-  }
-
-  private List<RangeRead> decodeRanges() {
-    List<RangeRead> ranges = new ArrayList<>();
-    for (int count = readUnsignedShort(); count > 0; count--) {
-      ranges.add(new RangeRead(readLong(), new SortKeyRange(readBytes(), readBytes())));
-    }
-    return ranges;
-  }
-
-  private List<CounterUpdate> decodeCounterUpdates(boolean hasMaximums) {
-    List<CounterUpdate> updates = new ArrayList<>();
-    for (int count = readUnsignedShort(); count > 0; count--) {
-      long delta = readLong();
-      long minimum = readLong();
-      long maximum = hasMaximums ? readLong() : Long.MAX_VALUE;
-      updates.add(new CounterUpdate(Key.wrapEncoded(readBytes()), delta, minimum, maximum));
-    }
-    return updates;
-  }
-
-  private long readLong() {
-    cursor += Long.BYTES;
-    return Bytes.getLong(bytes, cursor - Long.BYTES);
-  }
-
   private int readUnsignedShort() {
     cursor += Short.BYTES;
     return Bytes.getUnsignedShort(bytes, cursor - Short.BYTES);
-  }
-
-  private byte[] readBytes() {
-    byte[] result = new byte[readUnsignedShort()];
-    System.arraycopy(bytes, cursor, result, 0, result.length);
-    cursor += result.length;
-    return result;
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.format;
 
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
@@ -44,10 +45,10 @@ public final class FilterFormat {
     for (Submission submission : submissions) {
       records.add(submission.transaction());
     }
-    ByteBuffer section = ConflictSectionWriter.encodeSection(records, /* isMemoryFull= */ false);
-    ByteBuffer output =
-        Entries.wrap(new byte[1 + section.remaining() + submissions.size() * SUBMISSION_BYTES]);
-    output.put(EntryKind.FORMAT_VERSION).put(section);
+    int sizeBytes =
+        1 + ConflictSection.computeSizeBytes(records) + records.size() * SUBMISSION_BYTES;
+    ByteBuffer output = Entries.wrap(new byte[sizeBytes]).put(EntryKind.FORMAT_VERSION);
+    ConflictSection.writeSection(output, records, /* isMemoryFull= */ false);
     for (Submission submission : submissions) {
       output
           .put(

@@ -3,6 +3,7 @@ package io.sealstore.transaction.format;
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.StoredValues;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface MutationSink {
   /** The {@code valueSize} of a delete. */
-  int DELETE = -1;
+  int DELETE = StoredValues.DELETE;
 
   /** The {@code valueSize} of a delete that expiry caused. No other size is negative. */
-  int EXPIRE = -2;
+  int EXPIRE = StoredValues.EXPIRE;
 
   /**
    * The encoded key's {@linkplain Key#readPrefixSize prefix}, its sort key and the value are parts

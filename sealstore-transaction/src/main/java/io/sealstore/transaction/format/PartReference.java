@@ -1,5 +1,6 @@
 package io.sealstore.transaction.format;
 
+import io.sealstore.protocol.Bytes;
 import java.nio.ByteBuffer;
 
 /**

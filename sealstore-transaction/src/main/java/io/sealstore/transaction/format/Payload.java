@@ -1,18 +1,14 @@
 package io.sealstore.transaction.format;
 
-import static io.sealstore.transaction.format.ConflictSectionWriter.findRunEnd;
-
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
-import io.sealstore.protocol.transaction.Mutation;
-import io.sealstore.protocol.transaction.TransactionRecord;
-import java.nio.ByteBuffer;
+import io.sealstore.protocol.transaction.SortKeyLists;
+import io.sealstore.protocol.transaction.StoredValues;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The fragments of a batch: one for each run of the conflict section, in order, tagged with its
@@ -51,29 +47,6 @@ final class Payload {
   Payload(BucketRange buckets, ConflictSection section) {
     this.buckets = buckets;
     this.section = section;
-  }
-
-  static int computeSizeBytes(List<TransactionRecord> records) {
-    int sizeBytes = 0;
-    for (TransactionRecord record : records) {
-      List<Mutation> mutations = record.mutations();
-      for (int start = 0, end; start < mutations.size(); start = end) {
-        end = findRunEnd(mutations, start);
-        sizeBytes += Entries.FRAGMENT_PREFIX_BYTES + computeFragmentSize(mutations, start, end);
-      }
-    }
-    return sizeBytes;
-  }
-
-  static void writeFragments(
-      ByteBuffer output, List<TransactionRecord> records, long expiryBaseMillis) {
-    for (TransactionRecord record : records) {
-      List<Mutation> mutations = record.mutations();
-      for (int start = 0, end; start < mutations.size(); start = end) {
-        end = findRunEnd(mutations, start);
-        writeFragment(output, mutations, start, end, expiryBaseMillis);
-      }
-    }
   }
 
   /** Validates this shard's fragments of {@code entry}, whose section has been decoded. */
@@ -177,40 +150,5 @@ final class Payload {
     writes[writesEnd + SORT_KEY_OFFSET] = sortKeyOffset;
     writes[writesEnd + VALUE_OFFSET] = valueOffset;
     writesEnd += WRITE_WIDTH;
-  }
-
-  private static int computeFragmentSize(List<Mutation> mutations, int start, int end) {
-    int size = mutations.get(start).key().getSortKeyOffset();
-    for (int index = start; index < end; index++) {
-      size += computeValueBytes(mutations.get(index));
-    }
-    return size;
-  }
-
-  private static void writeFragment(
-      ByteBuffer output, List<Mutation> mutations, int start, int end, long expiryBaseMillis) {
-    Key key = mutations.get(start).key();
-    int bucket = BucketRange.getBucket(key.getPartitionHash());
-    Entries.beginFragment(output, bucket, computeFragmentSize(mutations, start, end));
-    output.put(key.getEncoded(), 0, key.getSortKeyOffset());
-    for (int index = start; index < end; index++) {
-      Mutation mutation = mutations.get(index);
-      writeValue(output, mutation, mutation.computeExpiryMillis(expiryBaseMillis));
-    }
-  }
-
-  /** Returns the size of the size field and the body. */
-  static int computeValueBytes(Mutation mutation) {
-    return Integer.BYTES + mutation.value().length + (mutation.hasExpiry() ? Long.BYTES : 0);
-  }
-
-  static void writeValue(ByteBuffer output, Mutation mutation, long expiryMillis) {
-    if (mutation.isDelete()) {
-      output.putInt(
-          mutation.kind() == Mutation.Kind.EXPIRE ? MutationSink.EXPIRE : MutationSink.DELETE);
-    } else {
-      output.putInt(StoredValues.encodeSizeField(mutation.value().length, expiryMillis));
-      StoredValues.writeExpiry(output.put(mutation.value()), expiryMillis);
-    }
   }
 }

@@ -1,8 +1,10 @@
 package io.sealstore.transaction.format;
 
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RecordFormat;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Validity;
 import java.util.Arrays;
@@ -13,9 +15,6 @@ import java.util.List;
  * ends are indexes of the section's key hashes, runs and sort key lists.
  */
 public final class RecordView {
-  private static final int SLOT_OFFSET = 8;
-  private static final int SEQUENCE_OFFSET = 12;
-  private static final int SNAPSHOT_OFFSET = 20;
 
   private final ConflictSection section;
 
@@ -54,11 +53,11 @@ public final class RecordView {
   }
 
   public int getSlot() {
-    return Bytes.getInt(section.getBytes(), recordOffset + SLOT_OFFSET);
+    return Bytes.getInt(section.getBytes(), recordOffset + RecordFormat.SLOT_OFFSET);
   }
 
   public long getSequence() {
-    return Bytes.getLong(section.getBytes(), recordOffset + SEQUENCE_OFFSET);
+    return Bytes.getLong(section.getBytes(), recordOffset + RecordFormat.SEQUENCE_OFFSET);
   }
 
   public TransactionId getId() {
@@ -66,7 +65,7 @@ public final class RecordView {
   }
 
   public long getSnapshot() {
-    return Bytes.getLong(section.getBytes(), recordOffset + SNAPSHOT_OFFSET);
+    return Bytes.getLong(section.getBytes(), recordOffset + RecordFormat.SNAPSHOT_OFFSET);
   }
 
   public long getOriginPosition() {
@@ -133,11 +132,11 @@ public final class RecordView {
   }
 
   public boolean isPurge() {
-    return (flags & ConflictSectionWriter.IS_PURGE) != 0;
+    return (flags & RecordFormat.IS_PURGE) != 0;
   }
 
   public boolean hasValidity() {
-    return (flags & ConflictSectionWriter.HAS_VALIDITY) != 0;
+    return (flags & RecordFormat.HAS_VALIDITY) != 0;
   }
 
   public Validity getValidity() {
@@ -155,6 +154,6 @@ public final class RecordView {
 
   /** Returns whether the gateway knew of a reader without memory for another counter. */
   public boolean isMemoryFull() {
-    return (flags & ConflictSectionWriter.IS_MEMORY_FULL) != 0;
+    return (flags & RecordFormat.IS_MEMORY_FULL) != 0;
   }
 }

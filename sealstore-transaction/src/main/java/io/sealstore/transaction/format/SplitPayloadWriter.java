@@ -3,6 +3,7 @@ package io.sealstore.transaction.format;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.StoredValues;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -54,15 +55,13 @@ public final class SplitPayloadWriter {
 
   private void encodeMutation(Mutation mutation) {
     byte[] key = mutation.key().getEncoded();
-    int sizeBytes = Short.BYTES + key.length + Payload.computeValueBytes(mutation);
+    int sizeBytes = Short.BYTES + key.length + StoredValues.computeSizeBytes(mutation);
     if (mutationBytes.capacity() < sizeBytes) {
       mutationBytes = Entries.wrap(new byte[sizeBytes]);
     }
     mutationBytes.clear().putShort((short) key.length).put(key);
-    boolean isRelative = mutation.kind() == Mutation.Kind.PUT_WITH_TIME_TO_LIVE;
-    Payload.writeValue(
-        mutationBytes, mutation, isRelative ? -mutation.millis() : mutation.millis());
-    mutationBytes.flip();
+    StoredValues.writeValue(mutationBytes.array(), mutationBytes.position(), mutation);
+    mutationBytes.position(0).limit(sizeBytes);
     bucket = BucketRange.getBucket(mutation.key().getPartitionHash());
   }
 }

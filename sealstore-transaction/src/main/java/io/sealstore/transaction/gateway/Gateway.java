@@ -267,7 +267,7 @@ public final class Gateway {
     for (Condition condition : request.conditions()) {
       sizeBytes += AdmissionControl.KEY_OVERHEAD_BYTES + condition.getSizeBytes();
     }
-    boolean isContinuation = request.isResubmission() || !request.transaction().reads().isEmpty();
+    boolean isContinuation = request.isResubmission() || request.transaction().hasReads();
     ClientCall call =
         admission.admitRequest(
             session,
@@ -300,7 +300,7 @@ public final class Gateway {
       diskFullRefusalCount.increment();
       return admission.createDiskFullRefusal(request.requestId());
     }
-    RemoteReader fullReader = readers.findFullReader(request.transaction().mutations());
+    RemoteReader fullReader = readers.findFullReader(request.transaction());
     if (fullReader != null && !hasOnlyDeletes(request.transaction())) {
       memoryFullRefusalCount.increment();
       String detail =

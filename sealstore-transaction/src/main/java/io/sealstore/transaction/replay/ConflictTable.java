@@ -4,10 +4,10 @@ import io.sealstore.Key;
 import io.sealstore.protocol.KeyHashes;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.SortKeyLists;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
-import io.sealstore.transaction.format.SortKeyLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

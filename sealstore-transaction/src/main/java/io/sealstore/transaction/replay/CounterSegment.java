@@ -1,7 +1,7 @@
 package io.sealstore.transaction.replay;
 
 import io.sealstore.Key;
-import io.sealstore.transaction.format.Bytes;
+import io.sealstore.protocol.Bytes;
 import io.sealstore.transaction.store.Parity;
 import java.util.Arrays;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.sealstore.transaction.replay;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.transaction.format.Bytes;
+import io.sealstore.protocol.transaction.SortKeyLists;
 import io.sealstore.transaction.format.ConflictSection;
-import io.sealstore.transaction.format.SortKeyLists;
 import io.sealstore.transaction.store.CorruptRecordException;
 import io.sealstore.transaction.store.Parity;
 import java.nio.ByteBuffer;

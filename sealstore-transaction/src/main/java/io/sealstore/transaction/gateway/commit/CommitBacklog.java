@@ -34,7 +34,7 @@ public final class CommitBacklog {
     if (canSkipQueue(transaction)) {
       return 0;
     }
-    return uploader.shouldSplit(transaction.mutations())
+    return uploader.shouldSplit(transaction)
         ? uploader.estimateDrainNanos(uploadBytes)
         : appender.estimateDrainNanos(queuedBytes);
   }

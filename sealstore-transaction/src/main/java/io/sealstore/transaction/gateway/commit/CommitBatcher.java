@@ -20,7 +20,6 @@ import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.runtime.Tracer.Span;
 import io.sealstore.protocol.transaction.Contention;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.RetryRead;
@@ -213,7 +212,7 @@ public final class CommitBatcher {
    */
   private void startTimedCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
     TransactionRecord record = submission.transaction();
-    if (readers.hasReachedTime(record.snapshot(), record.reads().getValidUntilMillis())) {
+    if (readers.hasReachedTime(record.snapshot(), record.validity().validUntilMillis())) {
       environment.schedule(
           Timing.RETRY_INTERVAL_NANOS, () -> startCommit(call, submission, handler));
     } else {
@@ -223,7 +222,7 @@ public final class CommitBatcher {
 
   private void startCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
     if (backlog.uploadBytes >= settings.maxInFlightBytes() / 4
-        && uploader.shouldSplit(submission.transaction().mutations())) {
+        && uploader.shouldSplit(submission.transaction())) {
       uploadRefusalCount.increment();
       call.sendReply(
           new Refusal(
@@ -235,11 +234,11 @@ public final class CommitBatcher {
 
   private void startUploadOrAppend(
       ClientCall call, Submission submission, OutcomeHandler handler, int uploadCount) {
-    List<Mutation> mutations = submission.transaction().mutations();
-    if (uploadCount < MAX_UPLOAD_COUNT && uploader.shouldSplit(mutations)) {
+    TransactionRecord record = submission.transaction();
+    if (uploadCount < MAX_UPLOAD_COUNT && uploader.shouldSplit(record)) {
       moveToUploadBytes(call, call.sizeBytes());
       uploader.startUpload(
-          mutations,
+          record,
           call,
           () -> {
             moveToUploadBytes(call, -call.sizeBytes());
@@ -328,8 +327,7 @@ public final class CommitBatcher {
       if (tryDropCommit(commit, nowNanos)) {
         continue;
       }
-      long valueBytes =
-          PayloadUploader.sumValueBytes(commit.submission().transaction().mutations());
+      long valueBytes = commit.submission().transaction().getValueBytes();
       startBatch(List.of(commit), (int) (commit.call().sizeBytes() - valueBytes));
     }
   }

@@ -199,8 +199,7 @@ public final class ConditionChecker {
     private void appendTransaction(CompareReply comparison) {
       TransactionRecord writes = request.transaction();
       recordTime = comparison.time();
-      ReadSet reads =
-          Condition.createReadSet(request.conditions()).withValidity(writes.reads().validity());
+      ReadSet reads = Condition.createReadSet(request.conditions()).withValidity(writes.validity());
       var record =
           new TransactionRecord(
               writes.id(),

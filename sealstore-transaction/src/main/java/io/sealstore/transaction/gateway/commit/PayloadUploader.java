@@ -11,7 +11,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
-import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.SplitPayloadWriter;
@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +46,8 @@ public final class PayloadUploader {
 
   private static final class Upload {
     final long id;
-    final List<Mutation> mutations;
-    final SplitPayloadWriter writer;
+    final TransactionRecord record;
+
     final ClientCall call;
     final Runnable onAbandoned;
     final Consumer<PartReference> onReplayed;
@@ -57,15 +58,18 @@ public final class PayloadUploader {
     int encodedCount;
     int replayedCount;
 
+    /** Holds a decoded copy of the mutations, so only the upload whose turn it is has one. */
+    @Nullable SplitPayloadWriter writer;
+
     Upload(
         long id,
-        List<Mutation> mutations,
+        TransactionRecord record,
         ClientCall call,
         Runnable onAbandoned,
         Consumer<PartReference> onReplayed) {
       this.id = id;
-      this.mutations = mutations;
-      this.writer = new SplitPayloadWriter(mutations);
+      this.record = record;
+
       this.call = call;
       this.onAbandoned = onAbandoned;
       this.onReplayed = onReplayed;
@@ -122,17 +126,9 @@ public final class PayloadUploader {
     return appender.estimateDrainNanos(sizeBytes);
   }
 
-  /** Returns whether the values of {@code mutations} exceed the smallest window of parts. */
-  boolean shouldSplit(List<Mutation> mutations) {
-    return sumValueBytes(mutations) > (long) MIN_WINDOW_PART_COUNT * partBytes;
-  }
-
-  static long sumValueBytes(List<Mutation> mutations) {
-    long valueBytes = 0;
-    for (int index = 0; index < mutations.size(); index++) {
-      valueBytes += mutations.get(index).value().length;
-    }
-    return valueBytes;
+  /** Returns whether the values of {@code record} exceed the smallest window of parts. */
+  boolean shouldSplit(TransactionRecord record) {
+    return record.getValueBytes() > (long) MIN_WINDOW_PART_COUNT * partBytes;
   }
 
   /**
@@ -140,7 +136,7 @@ public final class PayloadUploader {
    * client of {@code call} leaves before the last part is sent. Uploads run in order.
    */
   void startUpload(
-      List<Mutation> mutations,
+      TransactionRecord record,
       ClientCall call,
       Runnable onAbandoned,
       Consumer<PartReference> onReplayed) {
@@ -148,7 +144,7 @@ public final class PayloadUploader {
       minLatencyNanos = NO_LATENCY;
     }
     uploads.add(
-        new Upload(environment.getRandom().nextLong(), mutations, call, onAbandoned, onReplayed));
+        new Upload(environment.getRandom().nextLong(), record, call, onAbandoned, onReplayed));
     startAppends();
   }
 
@@ -174,8 +170,12 @@ public final class PayloadUploader {
 
   private Part encodeNextPart() {
     Upload upload = uploads.element();
+    if (upload.writer == null) {
+      upload.writer = new SplitPayloadWriter(upload.record.mutations());
+    }
     ByteBuffer fragments = upload.writer.encodeNextPart(partBytes);
     if (!upload.writer.hasNextPart()) {
+      upload.writer = null;
       uploads.remove();
     }
     return new Part(upload, upload.encodedCount++, fragments, completions.startRequest());
@@ -190,7 +190,7 @@ public final class PayloadUploader {
     minLatencyNanos = Math.min(minLatencyNanos, environment.getNanoTime() - append.startNanos);
     append.part.cohort().finishRequest(/* isCompleted= */ true);
     Upload upload = append.part.upload();
-    if (++upload.replayedCount == upload.encodedCount && !upload.writer.hasNextPart()) {
+    if (++upload.replayedCount == upload.encodedCount && upload.writer == null) {
       finishUpload(upload);
     }
   }
@@ -201,7 +201,7 @@ public final class PayloadUploader {
       new BatchEntry(BucketRange.ALL).decodeParts(List.copyOf(upload.entriesByIndex.values()));
     } catch (MalformedDataException e) {
       LOG.error("The parts of uploadId={} are invalid; encoding them again", upload.id, e);
-      startUpload(upload.mutations, upload.call, upload.onAbandoned, upload.onReplayed);
+      startUpload(upload.record, upload.call, upload.onAbandoned, upload.onReplayed);
       return;
     }
     upload.onReplayed.accept(new PartReference(upload.id, upload.encodedCount));

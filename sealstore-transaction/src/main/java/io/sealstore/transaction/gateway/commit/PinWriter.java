@@ -71,8 +71,7 @@ public final class PinWriter {
 
   /** Replay ends only the pin that a record names. */
   private void endUnusedPin(Submission submission) {
-    if (!callsByPinId.isEmpty()
-        && submission.transaction().reads().validity().pinId() == Validity.NO_PIN) {
+    if (!callsByPinId.isEmpty() && submission.transaction().validity().pinId() == Validity.NO_PIN) {
       endPin(submission.contention().reservationId());
     }
   }

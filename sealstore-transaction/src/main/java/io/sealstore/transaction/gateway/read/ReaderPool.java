@@ -12,6 +12,7 @@ import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.transaction.gateway.read.RemoteReader.Health;
 import java.util.ArrayList;
@@ -130,10 +131,10 @@ public final class ReaderPool {
   }
 
   /** Returns a reader that has no memory for one of the puts among {@code mutations}, or null. */
-  public @Nullable RemoteReader findFullReader(List<Mutation> mutations) {
+  public @Nullable RemoteReader findFullReader(TransactionRecord record) {
     for (int index = 0; index < fullReaders.size(); index++) {
       RemoteReader reader = fullReaders.get(index);
-      if (hasPutInto(reader.buckets, mutations)) {
+      if (hasPutInto(reader.buckets, record.mutations())) {
         return reader;
       }
     }

@@ -1,8 +1,8 @@
-package io.sealstore.transaction.format;
+package io.sealstore.protocol.transaction;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.Bytes;
 import io.sealstore.protocol.log.Entries;
-import java.nio.ByteBuffer;
 
 /**
  * The sort keys that one record writes to one partition. Replay copies a list as a whole into its
@@ -26,10 +26,12 @@ public final class SortKeyLists {
   /** Returns the list that holds only the non-empty sort key of {@code key}. */
   public static byte[] encodeKey(Key key) {
     int sizeBytes = FIRST_KEY_OFFSET + Short.BYTES + key.getSortKeySize();
-    ByteBuffer output = Entries.wrap(new byte[sizeBytes]);
-    writeSortKey(
-        output.putShort((short) (sizeBytes - Short.BYTES)).putLong(key.getPartitionHash()), key);
-    return output.array();
+    return Entries.wrap(new byte[sizeBytes])
+        .putShort((short) (sizeBytes - Short.BYTES))
+        .putLong(key.getPartitionHash())
+        .putShort((short) key.getSortKeySize())
+        .put(key.getEncoded(), key.getSortKeyOffset(), key.getSortKeySize())
+        .array();
   }
 
   /** Returns the offset after the list, or after the sized sort key, at {@code offset}. */
@@ -47,11 +49,5 @@ public final class SortKeyLists {
         || Integer.compareUnsigned(bodySize - 1, FIRST_KEY_OFFSET) < 0) {
       throw new IllegalArgumentException("bodySize=" + bodySize + " of a sort key list is invalid");
     }
-  }
-
-  static void writeSortKey(ByteBuffer output, Key key) {
-    output
-        .putShort((short) key.getSortKeySize())
-        .put(key.getEncoded(), key.getSortKeyOffset(), key.getSortKeySize());
   }
 }

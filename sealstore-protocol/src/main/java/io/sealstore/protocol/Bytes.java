@@ -1,4 +1,4 @@
-package io.sealstore.transaction.format;
+package io.sealstore.protocol;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
