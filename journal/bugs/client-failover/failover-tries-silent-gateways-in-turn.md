@@ -29,3 +29,5 @@ A fix needs a sign of life that is cheaper than a handshake.
 **Python** has the same mistake (from its code): `Gateways` tries one URL at a time, for 3 s each. That was not attempted, and has no test.
 
 **Tests.** `GatewayProbeTest`. `SilentGatewaysScenarioTest` shows the open part, and is expected to fail.
+
+**Ended for Java** by [racing connections](../../decisions/racing-connections.md).

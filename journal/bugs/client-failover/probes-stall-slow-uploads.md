@@ -12,3 +12,5 @@ The working gateways then rank as failed, no probes remain, and the silent gatew
 The commit stays, because the old delay of 7 s needed neither a slow link nor a large commit.
 
 **Tests.** In `GatewayProbeTest`, `completesSlowUploadDespiteTwoSilentGateways` is expected to fail. Its request takes 26 s, and under 10 s without probes. `completesFastUploadDespiteTwoSilentGateways` is its control.
+
+**Ended** by [racing connections](../../decisions/racing-connections.md).

@@ -90,16 +90,6 @@ final class ClientThread implements ClientHost {
   }
 
   @Override
-  public boolean isAuthenticating(Peer peer) {
-    return host.isAuthenticating(peer);
-  }
-
-  @Override
-  public boolean isEstablished(Peer peer) {
-    return NetworkHost.isEstablished(peer);
-  }
-
-  @Override
   public long getPartialFrameBytes(Peer peer) {
     return NetworkHost.getPartialFrameBytes(peer);
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long clients need to find a working gateway when several are paused together. */
 class SilentGatewaysScenarioTest {
@@ -20,13 +19,11 @@ class SilentGatewaysScenarioTest {
       SimulatedCluster.startCluster(1, MessageCensus.createSpec(1, 1, GATEWAY_COUNT));
 
   @Test
-  @ExpectedToFail("journal/bugs/client-failover/failover-tries-silent-gateways-in-turn.md")
   void commitsWithinTwoSeconds() {
     assertThat(measureMaxGap(/* pausedCount= */ 7)).isLessThan(Duration.ofSeconds(2));
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/client-failover/failover-tries-silent-gateways-in-turn.md")
   void spendsOneSilenceTimeoutPerPausedGateway() {
     assertThat(measureMaxGap(/* pausedCount= */ 8)).isLessThan(Duration.ofMillis(8 * 600 + 500));
   }

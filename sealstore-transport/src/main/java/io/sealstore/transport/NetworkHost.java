@@ -211,18 +211,6 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return peer instanceof OutboundPeer outboundPeer ? outboundPeer.getLastFailure() : null;
   }
 
-  /** Returns whether {@code peer}, a result of {@link #createPeer}, waits for a TLS handshake. */
-  public boolean isAuthenticating(Peer peer) {
-    return getCredentials() != null
-        && peer instanceof OutboundPeer outboundPeer
-        && !outboundPeer.isEstablished();
-  }
-
-  /** Returns whether both ends have accepted {@code peer}, a result of {@link #createPeer}. */
-  public static boolean isEstablished(Peer peer) {
-    return ((OutboundPeer) peer).isEstablished();
-  }
-
   /** Returns how much of the next message has arrived from a result of {@link #createPeer}. */
   public static int getPartialFrameBytes(Peer peer) {
     return ((OutboundPeer) peer).getPartialFrameBytes();

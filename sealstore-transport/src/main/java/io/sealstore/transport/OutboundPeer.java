@@ -41,10 +41,6 @@ final class OutboundPeer extends SocketPeer {
   }
 
   /** Returns whether both ends have accepted the current connection. */
-  boolean isEstablished() {
-    return isEstablished;
-  }
-
   @Override
   boolean requestConnection() {
     if (!isAttemptScheduled && !hasChannel()) {

@@ -48,7 +48,6 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   private final class GatewayPeer implements Peer {
     final String gatewayId;
     long lastRequestId;
-    boolean hasReplied;
 
     GatewayPeer(String gatewayId) {
       this.gatewayId = gatewayId;
@@ -88,7 +87,6 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   public final AsyncSealstoreClient client = core.createClient(channel);
   private GatewayPeer lastPeer = new GatewayPeer("none");
   private long nowNanos;
-  public boolean isHandshakePending;
   public long queuedBytes;
   public long partialFrameBytes;
 
@@ -131,11 +129,6 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
     var peer = new GatewayPeer(gatewayId);
     openPeers.add(peer);
     return peer;
-  }
-
-  @Override
-  public boolean isAuthenticating(Peer peer) {
-    return isHandshakePending && !((GatewayPeer) peer).hasReplied;
   }
 
   @Override
@@ -188,7 +181,6 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   }
 
   public void sendReply(Peer sender, ClientMessage reply) {
-    ((GatewayPeer) sender).hasReplied = true;
     environment.deliverMessage(sender, reply);
   }
 

@@ -20,16 +20,6 @@ public interface ClientHost {
     task.run();
   }
 
-  /** Returns whether the connection to {@code peer} still waits for its TLS handshake. */
-  default boolean isAuthenticating(Peer peer) {
-    return false;
-  }
-
-  /** Returns whether {@code peer} is known to have completed its handshake, with or without TLS. */
-  default boolean isEstablished(Peer peer) {
-    return false;
-  }
-
   /** Returns how much of the next message from {@code peer} has arrived. */
   default long getPartialFrameBytes(Peer peer) {
     return 0;

@@ -1,22 +1,27 @@
 package io.sealstore.client.internal.connection;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sealstore.client.internal.connection.ConnectionRace.Cause;
+import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uses one gateway at a time. It <em>fails over</em> when that gateway is silent, disconnects or
- * reports itself unavailable, and then sends its requests again. It <em>migrates</em> when the
- * {@link GatewaySelector} prefers another that has answered a ping, and then no request is lost.
- * Silence is measured by a clock that stops while this process is paused.
+ * Uses one gateway at a time. When that gateway is silent or unavailable, or the {@link
+ * GatewaySelector} prefers another, it starts a {@link ConnectionRace} and meanwhile keeps the
+ * gateway. Leaving one that does not work is a <em>failover</em>, after which the requests in
+ * flight are sent again. Leaving one that works is a <em>migration</em>, which loses no request.
  */
 public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   /** The layer that sends requests on the connection. */
@@ -31,68 +36,36 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     void handleOverload(Overload overload);
   }
 
-  /** A migration leads from either state with a gateway to {@link #CONNECTED}. */
-  private enum State {
-    /** There is no peer. The first request after the backoff leads to {@link #CONNECTED}. */
-    DISCONNECTED,
-
-    /** A pong can lead to {@link #UNAVAILABLE}, and a failover to {@link #DISCONNECTED}. */
-    CONNECTED,
-
-    /** The gateway cannot serve requests, and is used until a failover is permitted. */
-    UNAVAILABLE
-  }
-
   /** The delay of a reconnect, and of the next copy of a refused request. */
   public static final Backoff RETRY_BACKOFF = Backoff.ofDoublings(MILLISECONDS.toNanos(20), 5);
 
-  private static final int MAX_DOUBLINGS = 4;
-  private static final Backoff PING_DELAY =
-      Backoff.ofDoublings(MILLISECONDS.toNanos(150), MAX_DOUBLINGS);
-  private static final Backoff PING_TIMEOUT =
-      Backoff.ofDoublings(MILLISECONDS.toNanos(450), MAX_DOUBLINGS);
+  private static final long OUTAGE_RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(450);
 
   /**
-   * A gateway queues handshakes when many clients connect at once; leaving would waste them. A
-   * migration needs a handshake, so this is also the interval between migrations.
+   * The duration of a race, which must cover a queued handshake, and the interval between
+   * migrations. Each doubles after a failure.
    */
-  private static final Backoff HANDSHAKE_TIMEOUT =
-      Backoff.ofDoublings(SECONDS.toNanos(3), MAX_DOUBLINGS);
-
-  /**
-   * After this many failovers in a row the cause is probably not the gateway, and timeouts double.
-   */
-  private static final int MAX_IMMEDIATE_FAILOVERS = 2;
-
-  /** A ping on a new connection follows the handshakes. */
-  private static final int PING_ROUND_TRIP_COUNT = 4;
-
-  private static final long NO_PING = 0;
-  private static final String HANDSHAKE_FAILURE = "did not complete the TLS handshake";
-
-  private record Candidate(String gatewayId, Peer peer) {}
+  private static final Backoff RACE_TIMEOUT = Backoff.ofDoublings(SECONDS.toNanos(3), 4);
 
   private final GatewayRegistry registry;
   private final Environment environment;
   private final Listener listener;
-  private final ConnectionActivity activity = new ConnectionActivity();
-  private final GatewayProbe probe;
-
-  private volatile boolean isClosed;
+  private final SilenceDetector silence = new SilenceDetector();
   private final int assignedIndex;
   private final @Nullable String preferredGatewayId;
+  private volatile boolean isClosed;
+
   private @Nullable GatewaySelector selector;
   private @Nullable Peer peer;
   private String gatewayId = "";
-  private State state = State.DISCONNECTED;
   private int generation;
+  private @Nullable ConnectionRace race;
+  private @Nullable GradualReturn gradualReturn;
 
+  // Since a request was last served.
   private @Nullable String lastFailure;
-  private int failureCount;
-  private long firstFailureNanos;
-
-  /** The failovers among {@link #failureCount} that followed a timeout. */
-  private int timeoutCount;
+  private int failoverCount;
+  private int timedOutRaceCount;
 
   private long reconnectNanos;
 
@@ -101,29 +74,13 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
 
   private boolean wasLastReplyServed;
 
-  private @Nullable Candidate candidate;
-  private @Nullable GradualReturn gradualReturn;
-
-  /** Includes the one that is running. */
+  /** The recent migrations that found no gateway, or that had to be taken back. */
   private int failedMigrationCount;
 
   private boolean hasMigrated;
   private long lastMigrationNanos;
   private long nextMigrationNanos;
   private long nextAvoidanceNanos = Long.MIN_VALUE;
-
-  /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
-  private boolean wasHandshakeSlow;
-
-  /** The previous gateway runs, and this one may be on the machine that caused the outage. */
-  private boolean hasLeftUnavailableGateway;
-
-  private long connectNanos;
-  private long pingId = NO_PING;
-
-  // By the pause-aware clock.
-  private long connectTickNanos;
-  private long pingTickNanos;
 
   /** Any thread may call this. */
   public GatewayConnection(
@@ -136,7 +93,6 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     this.assignedIndex = assignedIndex;
     this.preferredGatewayId = preferredGatewayId;
     this.listener = listener;
-    this.probe = new GatewayProbe(registry, this);
   }
 
   /**
@@ -148,6 +104,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   }
 
   public void closePeers() {
+    endRace();
     registry.closePeers(this);
   }
 
@@ -160,19 +117,16 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     if (isClosed) {
       return null;
     }
-    if (state == State.UNAVAILABLE) {
-      leaveUnavailableGateway(nowNanos);
-    }
-    if (state == State.DISCONNECTED && nowNanos >= reconnectNanos) {
-      String newGatewayId = getSelector().selectGateway();
+    if (peer == null && nowNanos >= reconnectNanos) {
+      String newGatewayId = getSelector().rankGateways().get(0);
       // The weights were those of the previous gateway. This one sends its own unless all are full.
       getSelector().setWeights(List.of());
-      transitionToConnected(newGatewayId, registry.openPeer(newGatewayId, this), nowNanos);
-    } else if (state != State.DISCONNECTED && nowNanos >= nextMigrationNanos) {
-      if (failureCount == 0) {
+      adoptPeer(newGatewayId, registry.openPeer(newGatewayId, this));
+    } else if (peer != null && nowNanos >= nextMigrationNanos) {
+      if (lastFailure == null && race == null) {
         getSelector().clearFailures(); // Those of avoidGateway.
       }
-      startMigration(nowNanos);
+      checkWeight();
     }
     return peer;
   }
@@ -211,7 +165,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     return sendGeneration == generation && registry.isOpen(recipient);
   }
 
-  /** Returns why the last gateway was left, or null if a request has been served since. */
+  /** Returns why a gateway last failed, or null if a request has been served since. */
   public @Nullable String getLastFailure() {
     return lastFailure;
   }
@@ -225,13 +179,13 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     if (nowNanos < nextResendNanos) {
       return false;
     }
-    nextResendNanos = wasLastReplyServed ? nowNanos : nowNanos + PING_TIMEOUT.initialNanos();
+    nextResendNanos = wasLastReplyServed ? nowNanos : nowNanos + OUTAGE_RESEND_INTERVAL_NANOS;
     return true;
   }
 
   /** Returns when a large message last advanced, behind which a request or its reply may wait. */
   public long getLastTransferTickNanos() {
-    return activity.getLastTransferNanos();
+    return silence.getLastTransferNanos();
   }
 
   /**
@@ -239,38 +193,25 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
    * The connection returns less and less often.
    */
   public void avoidGateway(long nowNanos) {
-    if (state == State.CONNECTED && candidate == null && nowNanos >= nextAvoidanceNanos) {
-      nextAvoidanceNanos = nowNanos + HANDSHAKE_TIMEOUT.initialNanos();
+    if (peer != null && race == null && nowNanos >= nextAvoidanceNanos) {
+      nextAvoidanceNanos = nowNanos + RACE_TIMEOUT.initialNanos();
       getSelector().recordFailure(gatewayId);
-      startMigration(nowNanos);
-      failedMigrationCount += candidate != null ? 1 : 0;
+      startMigration();
+      failedMigrationCount += race != null ? 1 : 0;
     }
   }
 
   /** Records the reply to a request that was sent at {@code sendTickNanos}. */
   public void recordReply(long tickNanos, long sendTickNanos, boolean isServed) {
-    activity.recordDelay(tickNanos - sendTickNanos, timeoutCount > MAX_IMMEDIATE_FAILOVERS);
-    recordReply(tickNanos, isServed);
-  }
-
-  private void recordReply(long tickNanos, boolean isServed) {
-    nextResendNanos = isServed ? Long.MIN_VALUE : nextResendNanos;
+    silence.recordDelay(tickNanos - sendTickNanos);
+    recordActivity(tickNanos);
     wasLastReplyServed = isServed;
-    activity.recordActivity(tickNanos);
-    probe.closePeer();
-    if (wasHandshakeSlow && candidate != null) {
-      // A queued handshake costs its gateway nothing if it is abandoned.
-      registry.closePeer(candidate.peer());
-      candidate = null;
-      getSelector().clearFailures();
-    }
-    wasHandshakeSlow = false;
-    pingId = NO_PING;
-    if (isServed && failureCount > 0 && state == State.CONNECTED) {
-      failureCount = 0;
-      timeoutCount = 0;
+    nextResendNanos = isServed ? Long.MIN_VALUE : nextResendNanos;
+    if (isServed && lastFailure != null && !getSelector().isUnavailable(gatewayId)) {
       lastFailure = null;
-      probe.clearHistory();
+      failoverCount = 0;
+      timedOutRaceCount = 0;
+      silence.resetBackoff();
       getSelector().clearFailures();
     }
   }
@@ -280,107 +221,39 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
    * Returns for how long further calls would have no effect.
    */
   public long checkHealth(long tickNanos, long sendTickNanos) {
-    int doublingCount = timeoutCount - MAX_IMMEDIATE_FAILOVERS;
-    if (peer != null
-        && activity.detectTransfer(
-            tickNanos, registry.host.getPartialFrameBytes(peer), peer.getQueuedBytes())) {
-      pingTickNanos = tickNanos;
+    if (peer == null) {
+      return 0;
     }
-    if (timeoutCount > 0) {
-      updateProbe(tickNanos);
+    if (silence.detectTransfer(
+        tickNanos, registry.host.getPartialFrameBytes(peer), peer.getQueuedBytes())) {
+      recordActivity(tickNanos);
     }
-    if (peer != null && registry.host.isAuthenticating(peer)) {
-      wasHandshakeSlow = true;
-      if (tickNanos - connectTickNanos > getHandshakeTimeoutNanos(doublingCount)) {
-        timeoutCount++;
-        failOver(HANDSHAKE_FAILURE);
-      } else if (failureCount == 0 && tickNanos - connectTickNanos > getSilenceTimeoutNanos(0)) {
-        // The gateway may be paused, or queue handshakes. The first of two to answer is used.
-        avoidGateway(environment.getNanoTime());
-      }
-    } else if (pingId != NO_PING) {
-      Backoff timeout = wasHandshakeSlow ? HANDSHAKE_TIMEOUT : PING_TIMEOUT;
-      if (tickNanos - pingTickNanos > getPingTimeoutNanos(timeout, doublingCount)) {
-        registry.counters.pingTimeouts().increment();
-        timeoutCount++;
-        failOver("did not answer a ping");
-      }
-    } else if (peer != null) {
-      long silenceNanos = activity.measureSilence(tickNanos, sendTickNanos);
-      if (silenceNanos <= PING_DELAY.getDelayNanos(doublingCount)) {
-        return Math.max(0, PING_DELAY.initialNanos() - silenceNanos);
-      }
-      pingId = environment.createRequestId();
-      pingTickNanos = tickNanos;
-      peer.send(new Ping(pingId));
+    long idleNanos = silence.computeTimeUntilPing(tickNanos, sendTickNanos);
+    if (idleNanos == 0 && silence.tryStartPing(tickNanos)) {
+      peer.send(new Ping(environment.createRequestId()));
+    } else if (silence.checkPingTimeout(tickNanos) && !isRacing(Cause.SILENCE)) {
+      registry.counters.pingTimeouts().increment();
+      startFailover(Cause.SILENCE, "did not answer a ping");
     }
-    return 0;
-  }
-
-  /** Gateways often fall silent together, as those of one zone do. */
-  private void updateProbe(long tickNanos) {
-    if (hasGatewayAnswered()) {
-      probe.closePeer();
-    } else if (tickNanos - probe.getStartTickNanos(connectTickNanos) > getSilenceTimeoutNanos(0)) {
-      probe.pingNextGateway(getSelector(), gatewayId, tickNanos);
-    }
-  }
-
-  private boolean hasGatewayAnswered() {
-    return peer != null && (activity.hasActivity() || registry.host.isEstablished(peer));
-  }
-
-  private void finishProbe(Peer sender, Pong pong, long nowNanos) {
-    String targetId = probe.getGatewayId();
-    if (!hasGatewayAnswered() && getSelector().acceptsConnection(targetId, pong.weights())) {
-      probe.releasePeer();
-      failOver("did not answer a new connection");
-      getSelector().setWeights(pong.weights());
-      transitionToConnected(targetId, sender, nowNanos);
-      activity.recordActivity(connectTickNanos);
-    }
-  }
-
-  private long getPingTimeoutNanos(Backoff timeout, int doublingCount) {
-    return Math.max(
-        timeout.getDelayNanos(doublingCount), PING_ROUND_TRIP_COUNT * activity.getRoundTripNanos());
-  }
-
-  private long getSilenceTimeoutNanos(int doublingCount) {
-    return PING_DELAY.getDelayNanos(doublingCount)
-        + getPingTimeoutNanos(PING_TIMEOUT, doublingCount);
-  }
-
-  private long getHandshakeTimeoutNanos(int doublingCount) {
-    return hasLeftUnavailableGateway
-        ? getSilenceTimeoutNanos(doublingCount)
-        : getPingTimeoutNanos(HANDSHAKE_TIMEOUT, doublingCount);
+    return idleNanos;
   }
 
   @Override
   public void handlePong(Peer sender, Pong pong) {
-    long nowNanos = environment.getNanoTime();
-    if (candidate != null && sender.equals(candidate.peer())) {
-      finishMigration(candidate, pong, nowNanos);
-    } else if (probe.hasPeer(sender)) {
-      finishProbe(sender, pong, nowNanos);
-    } else if (isCurrent(sender)) {
-      long tickNanos = registry.clock.getTickNanos();
-      if (pingId != NO_PING && pong.requestId() == pingId) {
-        activity.recordDelay(tickNanos - pingTickNanos, /* wasTimeoutDoubled= */ false);
-      }
-      recordReply(tickNanos, false);
+    if (isCurrent(sender)) {
+      recordActivity(registry.clock.getTickNanos());
       int previousWeight = getSelector().getWeight(gatewayId);
       getSelector().setWeights(pong.weights());
-      state = getSelector().isUnavailable(gatewayId) ? State.UNAVAILABLE : State.CONNECTED;
-      if (state == State.UNAVAILABLE) {
-        leaveUnavailableGateway(nowNanos);
-      } else if (candidate == null
-          && (getSelector().getWeight(gatewayId) < previousWeight
-              || !getSelector().acceptsConnection(gatewayId))) {
-        // The gateway paces this by its changes of weight, and measures the result of each.
-        startMigration(nowNanos);
+      if (isRacing(Cause.UNAVAILABILITY) && !getSelector().isUnavailable(gatewayId)) {
+        endRace();
       }
+      // The gateway paces migrations by its changes of weight, and measures the result of each.
+      if (getSelector().getWeight(gatewayId) < previousWeight
+          || !getSelector().acceptsConnection(gatewayId)) {
+        checkWeight();
+      }
+    } else if (race != null) {
+      handleRacePong(race, sender, pong);
     }
   }
 
@@ -394,34 +267,15 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   @Override
   public void handleDisconnect(Peer closedPeer) {
     if (isCurrent(closedPeer)) {
-      transitionToDisconnected(registry.host.describeDisconnect(closedPeer));
-    } else if (probe.hasPeer(closedPeer)) {
-      probe.releasePeer();
+      lastFailure = registry.host.describeDisconnect(closedPeer);
+      reconnectNanos =
+          environment.getNanoTime()
+              + RETRY_BACKOFF.drawDelayNanos(environment.getRandom(), failoverCount);
+      endRace();
+      dropPeer(closedPeer);
+    } else if (race != null) {
+      race.removePeer(closedPeer);
     }
-  }
-
-  private void transitionToDisconnected(String cause) {
-    state = State.DISCONNECTED;
-    registry.counters.failovers().increment();
-    getSelector().recordFailure(gatewayId);
-    // A gateway that fails after each return is tried less and less often.
-    failedMigrationCount += hasMigrated ? 1 : 0;
-    hasMigrated = false;
-    peer = null;
-    candidate = null;
-    gradualReturn = null;
-    lastFailure = cause;
-    firstFailureNanos = failureCount == 0 ? environment.getNanoTime() : firstFailureNanos;
-    pingId = NO_PING;
-    wasHandshakeSlow = false;
-    hasLeftUnavailableGateway = false;
-    generation++;
-    nextResendNanos = Long.MIN_VALUE;
-    wasLastReplyServed = true; // The next gateway gets the whole backlog.
-    listener.handleConnectionLoss();
-    reconnectNanos =
-        environment.getNanoTime()
-            + RETRY_BACKOFF.drawDelayNanos(environment.getRandom(), failureCount++);
   }
 
   /** Is created on the environment's thread, because it draws random numbers. */
@@ -432,111 +286,153 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     return selector;
   }
 
-  /**
-   * If every gateway is unavailable, the handshakes of all clients must not add to the outage. So
-   * the connection stays for as long as it had been failing before.
-   */
-  private void leaveUnavailableGateway(long nowNanos) {
-    long minUseNanos =
-        failureCount <= MAX_IMMEDIATE_FAILOVERS
-            ? 0
-            : Math.min(connectNanos - firstFailureNanos, PING_TIMEOUT.maximumNanos());
-    if (registry.getGatewayIds().size() > 1 && nowNanos - connectNanos >= minUseNanos) {
-      failOver("cannot serve requests");
-      hasLeftUnavailableGateway = true;
+  private void recordActivity(long tickNanos) {
+    silence.recordActivity(tickNanos);
+    if (isRacing(Cause.SILENCE)) {
+      endRace();
     }
   }
 
-  private void failOver(String cause) {
-    Peer closedPeer = peer;
-    if (closedPeer != null) {
-      transitionToDisconnected("gateway " + closedPeer + " " + cause);
-      registry.closePeer(closedPeer);
+  private void checkWeight() {
+    scheduleMigration();
+    if (!getSelector().isUnavailable(gatewayId)) {
+      startMigration();
+    } else if (race == null || race.cause == Cause.PREFERENCE) {
+      startFailover(Cause.UNAVAILABILITY, "cannot serve requests");
     }
   }
 
-  private void startMigration(long nowNanos) {
-    if (nowNanos - lastMigrationNanos > 4 * HANDSHAKE_TIMEOUT.maximumNanos()) {
-      failedMigrationCount = 0;
+  /** A silent gateway takes part too, because only the connection to it may be broken. */
+  private void startFailover(Cause cause, String failure) {
+    lastFailure = "gateway " + peer + " " + failure;
+    getSelector().recordFailure(gatewayId);
+    List<String> gatewayIds = new ArrayList<>(getSelector().rankGateways());
+    if (gatewayIds.remove(gatewayId) && cause == Cause.SILENCE) {
+      gatewayIds.add(gatewayId);
     }
-    String targetId = getSelector().selectGateway();
-    if (!targetId.equals(gatewayId) && getSelector().acceptsConnection(targetId)) {
-      failedMigrationCount++;
-      lastMigrationNanos = nowNanos;
-      candidate = new Candidate(targetId, registry.openPeer(targetId, this));
-      candidate.peer().send(new Ping(environment.createRequestId()));
-      closePeerLater(candidate.peer());
-    }
-    scheduleMigration(nowNanos);
+    startRace(cause, gatewayIds, RACE_TIMEOUT.getDelayNanos(timedOutRaceCount));
   }
 
-  /** The generation stays, because the requests in flight are still answered on the old peer. */
-  private void finishMigration(Candidate target, Pong pong, long nowNanos) {
-    candidate = null;
-    Peer previousPeer = peer;
-    if (previousPeer == null
-        || !getSelector().acceptsConnection(target.gatewayId(), pong.weights())) {
+  private void startMigration() {
+    List<String> gatewayIds = getSelector().listPreferredGateways(gatewayId);
+    if (race != null || gatewayIds.isEmpty()) {
       return;
     }
-    if (wasHandshakeSlow) {
-      failOver(HANDSHAKE_FAILURE);
-    } else {
-      registry.counters.migrations().increment();
-      hasMigrated = true;
-      gradualReturn = null;
-      if (getSelector().isHealthy(gatewayId)) {
-        startGradualReturn(previousPeer);
-      } else {
-        closePeerLater(previousPeer);
-      }
-    }
-    getSelector().setWeights(pong.weights());
-    failedMigrationCount = Math.max(0, failedMigrationCount - 1);
-    transitionToConnected(target.gatewayId(), target.peer(), nowNanos);
-  }
-
-  private void startGradualReturn(Peer previousPeer) {
-    var started = new GradualReturn(previousPeer);
-    gradualReturn = started;
-    environment.schedule(
-        HANDSHAKE_TIMEOUT.initialNanos(),
-        () -> {
-          gradualReturn = started.equals(gradualReturn) ? null : gradualReturn;
-          if (started.hasUsedPreviousPeer()) {
-            closePeerLater(previousPeer);
-          } else {
-            registry.closePeer(previousPeer);
-          }
-        });
+    long nowNanos = environment.getNanoTime();
+    boolean isRecent = nowNanos - lastMigrationNanos <= 4 * RACE_TIMEOUT.maximumNanos();
+    failedMigrationCount = isRecent ? failedMigrationCount + 1 : 1;
+    lastMigrationNanos = nowNanos;
+    scheduleMigration();
+    startRace(Cause.PREFERENCE, gatewayIds, RACE_TIMEOUT.initialNanos());
   }
 
   /** The jitter spreads the handshakes of the clients that return to a recovered gateway. */
-  private void scheduleMigration(long nowNanos) {
-    long intervalNanos = HANDSHAKE_TIMEOUT.getDelayNanos(failedMigrationCount);
-    nextMigrationNanos = nowNanos + intervalNanos + environment.getRandom().nextLong(intervalNanos);
+  private void scheduleMigration() {
+    long intervalNanos = RACE_TIMEOUT.getDelayNanos(failedMigrationCount);
+    nextMigrationNanos =
+        environment.getNanoTime() + intervalNanos + environment.getRandom().nextLong(intervalNanos);
   }
 
-  /** A candidate has that time for its pong, and a previous gateway for its replies. */
-  private void closePeerLater(Peer oldPeer) {
+  private void startRace(Cause cause, List<String> gatewayIds, long timeoutNanos) {
+    endRace();
+    var started = new ConnectionRace(registry, this, cause, gatewayIds);
+    race = started;
     environment.schedule(
-        HANDSHAKE_TIMEOUT.initialNanos(),
+        timeoutNanos,
         () -> {
-          candidate = candidate != null && oldPeer.equals(candidate.peer()) ? null : candidate;
-          if (!isCurrent(oldPeer)) {
-            registry.closePeer(oldPeer);
+          if (started.equals(race)) {
+            endRace();
+            if (cause != Cause.PREFERENCE) {
+              timedOutRaceCount++;
+              started.getPendingIds().forEach(getSelector()::recordFailure);
+              nextMigrationNanos = Long.MIN_VALUE;
+            }
           }
         });
   }
 
-  private void transitionToConnected(String newGatewayId, Peer newPeer, long nowNanos) {
+  private boolean isRacing(Cause cause) {
+    return race != null && race.cause == cause;
+  }
+
+  private void endRace() {
+    if (race != null) {
+      race.endRace();
+      race = null;
+    }
+  }
+
+  private void handleRacePong(ConnectionRace current, Peer sender, Pong pong) {
+    String targetId = current.findGatewayId(sender);
+    if (targetId == null) {
+      return;
+    }
+    boolean isAccepted =
+        current.cause == Cause.PREFERENCE
+            ? getSelector().acceptsConnection(targetId, pong.weights())
+            : GatewayWeight.findWeight(pong.weights(), targetId) != GatewayWeight.UNAVAILABLE;
+    if (!isAccepted) {
+      // An unrequested pong must not start a second series of pings.
+      if (current.cause != Cause.PREFERENCE && pong.requestId() != 0) {
+        current.repeatPing(sender);
+      }
+      return;
+    }
+    current.removePeer(sender);
+    endRace();
+    Peer previousPeer = requireNonNull(peer);
+    if (current.cause == Cause.PREFERENCE) {
+      finishMigration(previousPeer);
+    } else {
+      if (current.cause == Cause.SILENCE) {
+        silence.backOff();
+      }
+      dropPeer(previousPeer);
+    }
+    getSelector().setWeights(pong.weights());
+    adoptPeer(targetId, sender);
+  }
+
+  /** The previous gateway still answers its requests, and takes the excess of a return. */
+  private void finishMigration(Peer previousPeer) {
+    registry.counters.migrations().increment();
+    hasMigrated = true;
+    failedMigrationCount = Math.max(0, failedMigrationCount - 1);
+    GradualReturn started =
+        getSelector().isHealthy(gatewayId) ? new GradualReturn(previousPeer) : null;
+    gradualReturn = started;
+    environment.schedule(
+        RACE_TIMEOUT.initialNanos(),
+        () -> {
+          gradualReturn = Objects.equals(started, gradualReturn) ? null : gradualReturn;
+          boolean hasRecentRequests = started != null && started.hasUsedPreviousPeer();
+          environment.schedule(
+              hasRecentRequests ? RACE_TIMEOUT.initialNanos() : 0,
+              () -> registry.closePeer(previousPeer));
+        });
+  }
+
+  private void dropPeer(Peer failedPeer) {
+    registry.counters.failovers().increment();
+    registry.closePeer(failedPeer);
+    getSelector().recordFailure(gatewayId);
+    // A gateway that fails after each return is tried less and less often.
+    failedMigrationCount += hasMigrated ? 1 : 0;
+    hasMigrated = false;
+    failoverCount++;
+    peer = null;
+    gradualReturn = null;
+    generation++;
+    nextResendNanos = Long.MIN_VALUE;
+    wasLastReplyServed = true; // The next gateway gets the whole backlog.
+    listener.handleConnectionLoss();
+  }
+
+  private void adoptPeer(String newGatewayId, Peer newPeer) {
     gatewayId = newGatewayId;
     peer = newPeer;
-    state = State.CONNECTED;
-    pingId = NO_PING;
-    activity.resetForNewPeer();
-    connectTickNanos = registry.clock.getTickNanos();
-    connectNanos = nowNanos;
+    silence.resetForNewPeer();
     listener.handleGatewayChange(gatewayId);
-    scheduleMigration(nowNanos);
+    scheduleMigration();
   }
 }

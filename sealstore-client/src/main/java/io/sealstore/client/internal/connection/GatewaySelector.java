@@ -81,16 +81,17 @@ final class GatewaySelector {
     failedIds.clear();
   }
 
-  String selectGateway() {
-    return registry.getGatewayIds().stream().max(createRanking()).orElseThrow();
+  /** Returns all gateways, the best first. */
+  List<String> rankGateways() {
+    return registry.getGatewayIds().stream().sorted(createRanking().reversed()).toList();
   }
 
-  /** Returns the best gateway that has not failed and is not among {@code triedIds}, if any. */
-  @Nullable String selectUntriedGateway(Set<String> triedIds) {
-    return registry.getGatewayIds().stream()
-        .filter(id -> !failedIds.contains(id) && !triedIds.contains(id))
-        .max(createRanking())
-        .orElse(null);
+  /** Returns the gateways that rank above {@code currentId} and accept the connection. */
+  List<String> listPreferredGateways(String currentId) {
+    return rankGateways().stream()
+        .takeWhile(id -> !id.equals(currentId))
+        .filter(this::acceptsConnection)
+        .toList();
   }
 
   private Comparator<String> createRanking() {

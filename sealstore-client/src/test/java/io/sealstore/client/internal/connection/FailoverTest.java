@@ -26,9 +26,11 @@ import io.sealstore.protocol.runtime.Peer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,85 +46,11 @@ class FailoverTest {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
     cluster.receiveRequest(Ping.class);
+    answerPing();
     cluster.answerRead(SNAPSHOT, createValue("v"));
 
     assertThat(result).isCompleted();
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
-    assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
-  }
-
-  @Test
-  void waitsLongerForTlsHandshakeThanForPing() {
-    cluster.isHandshakePending = true;
-    var result = startRead("a");
-    cluster.receiveRequest(ReadRequest.class);
-    cluster.receiveRequest(Ping.class); // The handshake of g1 is queued too.
-    cluster.receiveRequest(ReadRequest.class);
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
-    cluster.answerRead(SNAPSHOT, createValue("v"));
-
-    assertThat(result).isCompleted();
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
-    assertThat(cluster.getNanoTime()).isBetween(SECONDS.toNanos(3), SECONDS.toNanos(4));
-  }
-
-  @Test
-  void reachesSecondGatewayWithinOneSecondIfFirstHandshakeStalls() {
-    cluster.isHandshakePending = true;
-    var result = startRead("a");
-    cluster.receiveRequest(ReadRequest.class);
-
-    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), List.of()));
-    cluster.answerRead(SNAPSHOT, createValue("v"));
-
-    assertThat(result).isCompleted();
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
-    assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
-    assertThat(cluster.openPeers).containsExactly(cluster.getLastPeer());
-  }
-
-  @Test
-  void abandonsSecondHandshakeWhenFirstGatewayAnswers() {
-    cluster.isHandshakePending = true;
-    var result = startRead("a");
-    ReadRequest request = cluster.receiveRequest(ReadRequest.class);
-    Peer firstGateway = cluster.getLastPeer();
-    cluster.receiveRequest(Ping.class);
-
-    cluster.environment.deliverMessage(
-        firstGateway, new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v"))));
-
-    assertThat(result).isCompleted();
-    assertThat(cluster.openPeers).containsExactly(firstGateway);
-  }
-
-  @Test
-  void keepsConnectionWhoseFirstReplyIsSlowAfterSlowHandshake() {
-    cluster.isHandshakePending = true;
-    var result = startRead("a");
-    ReadRequest request = cluster.receiveRequest(ReadRequest.class);
-    cluster.advanceTime(500);
-    cluster.isHandshakePending = false;
-    cluster.receiveRequest(Ping.class);
-    cluster.advanceTime(1000);
-    cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v"))));
-
-    assertThat(result).isCompleted();
-    assertThat(cluster.hasRequests()).isFalse();
-  }
-
-  @Test
-  void returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls() {
-    var result = startRead("a");
-    cluster.receiveRequest(ReadRequest.class);
-    cluster.sendReply(createPong(cluster.receiveRequest(Ping.class).requestId(), "g0", 0));
-    cluster.isHandshakePending = true;
-    cluster.receiveRequest(ReadRequest.class);
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
-    cluster.answerRead(SNAPSHOT, createValue("v"));
-
-    assertThat(result).isCompleted();
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
     assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
   }
 
@@ -131,6 +59,7 @@ class FailoverTest {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
     cluster.sendReply(createPong(cluster.receiveRequest(Ping.class).requestId(), "g0", 0));
+    answerPing();
     cluster.answerRead(SNAPSHOT, createValue("v"));
 
     assertThat(result).isCompleted();
@@ -144,6 +73,7 @@ class FailoverTest {
     var answered = startRead("b");
     cluster.answerRead(SNAPSHOT, createValue("v"));
     cluster.sendReply(createPong(0, "g0", 0));
+    answerPing();
     cluster.answerRead(SNAPSHOT, createValue("v"));
 
     assertThat(List.of(stalled, answered)).allMatch(CompletableFuture::isDone);
@@ -228,10 +158,10 @@ class FailoverTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reconnectsRarelyWhileAllGatewaysAreUnavailable(boolean isOtherShardServing) {
-    List<Long> moveMillis = runOutage(isOtherShardServing);
+    List<Long> connectMillis = runOutage(isOtherShardServing);
 
-    assertThat(moveMillis.get(2)).isLessThan(1000);
-    assertThat(moveMillis.stream().filter(millis -> millis > 5000)).hasSizeLessThanOrEqualTo(4);
+    assertThat(connectMillis.get(1)).isLessThan(1000);
+    assertThat(connectMillis.stream().filter(millis -> millis > 5000)).hasSizeLessThanOrEqualTo(4);
   }
 
   @Test
@@ -243,6 +173,7 @@ class FailoverTest {
     int generation = cluster.channel.getConnection().getGeneration();
 
     cluster.sendReply(createPong(0, cluster.getLastGatewayId(), 0));
+    answerPing();
 
     assertThat(cluster.channel.getConnection().getGeneration()).isGreaterThan(generation);
   }
@@ -337,7 +268,9 @@ class FailoverTest {
     var failure = getFailure(result, NotAppliedException.class);
     assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT);
     assertThat(failure).hasMessageContaining("did not answer a ping");
+    cluster.advanceTime(12_000); // The last race ends.
     assertThat(cluster.getTimerCount()).isZero();
+    assertThat(cluster.openPeers).hasSize(1);
   }
 
   @Test
@@ -367,19 +300,18 @@ class FailoverTest {
     }
   }
 
-  /** Refuses a read as unavailable for 25 s, and returns the time of each change of gateway. */
+  /** Refuses a read as unavailable for 25 s, and returns the time of each new connection. */
   private List<Long> runOutage(boolean isOtherShardServing) {
     var options = DEFAULT.withTimeout(Duration.ofSeconds(60));
     var unused = cluster.client.beginTransaction(options).get(Key.of("seat", "a"));
-    List<Long> moveMillis = new ArrayList<>();
-    String gatewayId = "g0";
+    List<Long> connectMillis = new ArrayList<>();
+    Set<Peer> peers = new HashSet<>();
     while (cluster.getNanoTime() < SECONDS.toNanos(25)) {
       ClientMessage request = cluster.receiveRequest(ClientMessage.class);
-      if (!cluster.getLastGatewayId().equals(gatewayId)) {
-        gatewayId = cluster.getLastGatewayId();
-        moveMillis.add(NANOSECONDS.toMillis(cluster.getNanoTime()));
+      if (peers.add(cluster.getLastPeer())) {
+        connectMillis.add(NANOSECONDS.toMillis(cluster.getNanoTime()));
       }
-      cluster.sendReply(createPong(0, gatewayId, 0));
+      cluster.sendReply(createPong(0, cluster.getLastGatewayId(), 0));
       if (request instanceof ReadRequest read && read.keys().get(0).getPartitionKey().equals("b")) {
         cluster.sendReply(new ReadReply(read.requestId(), SNAPSHOT, List.of(createValue("v"))));
       } else if (request instanceof ReadRequest read) {
@@ -387,7 +319,7 @@ class FailoverTest {
         unused = isOtherShardServing ? startRead("b") : unused;
       }
     }
-    return moveMillis;
+    return connectMillis;
   }
 
   /** Lowers the weight of g0, answers the ping of g1 with {@code pong}, and returns g0's peer. */
@@ -399,6 +331,10 @@ class FailoverTest {
     cluster.sendReply(pong);
     cluster.answerRead(SNAPSHOT, createValue("v"));
     return sender;
+  }
+
+  private void answerPing() {
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), List.of()));
   }
 
   private void serveRequests(long durationMillis) {

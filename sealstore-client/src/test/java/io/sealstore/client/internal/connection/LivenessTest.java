@@ -44,6 +44,7 @@ class LivenessTest {
               .beginTransaction(DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis)))
               .get(SEAT);
       cluster.advanceTime(Math.max(10, timeoutMillis));
+      answerPingsOfOtherGateway();
     }
 
     assertThat(getGeneration()).isOne();
@@ -67,6 +68,7 @@ class LivenessTest {
     assertThat(getGeneration()).isZero();
 
     cluster.advanceTime(800);
+    answerPingsOfOtherGateway();
     assertThat(getGeneration()).isOne();
   }
 
@@ -83,6 +85,7 @@ class LivenessTest {
     runRead(/* delayMillis= */ 0);
     var unused = startRead();
     cluster.advanceTime(700);
+    answerPingsOfOtherGateway();
     assertThat(getGeneration()).isEqualTo(generation + 1);
   }
 
@@ -118,6 +121,15 @@ class LivenessTest {
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
     assertThat(getGeneration()).isZero();
     assertThat(result).isNotDone();
+  }
+
+  private void answerPingsOfOtherGateway() {
+    while (cluster.hasRequests()) {
+      if (cluster.receiveRequest(ClientMessage.class) instanceof Ping ping
+          && cluster.getLastGatewayId().equals("g1")) {
+        cluster.sendReply(new Pong(ping.requestId(), List.of()));
+      }
+    }
   }
 
   /** Returns the next request that is not a ping. */

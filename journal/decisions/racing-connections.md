@@ -1,0 +1,33 @@
+# Racing connections
+
+## Problem
+
+A connection had five ways to change its gateway: failover, migration, probing, avoidance and a second handshake. Each closed the old connection first or had its own timeout.
+Seven paused gateways of nine cost up to 12 s, and [two probes](../bugs/client-failover/failover-tries-silent-gateways-in-turn.md) were all that saturated gateways could bear.
+
+## Design
+
+One procedure remains. The connection keeps its gateway, opens a further one every 200 ms, and takes the first that answers.
+
+Keeping the old connection is what makes more attempts affordable. If all gateways were paused or queue handshakes, the old connection answers first, and the attempts are abandoned.
+So the client no longer needs to know whether a handshake is running, and a false suspicion costs no resend. That allowed a timeout of 400 ms instead of 600.
+
+| Fault, with scripted gateways | Before | Now |
+|---|---|---|
+| One paused gateway | 0.6 s | Under 0.5 s |
+| Three paused | Under 2 s | Under 1 s |
+| Eight paused | Over 5 s | Under 2 s |
+| Every reply takes 2 s | Under 6 s, with resends | 2 s, none |
+| Every handshake takes 4 s | Under 14 s | 4 s |
+| An upload of 1.75 s beside two paused gateways | Over 40 s | Under 10 s |
+| All gateways unavailable for 25 s | The recovery is found after up to 7 s | Within 1 s, by pings on the open attempts |
+
+**Cost.** During an outage a client holds up to nine connections instead of two. While all gateways are silent for 20 s it opens 24, in three races.
+
+What failed: the round trip of a distant gateway was recorded only if its reply ended a race. An unrequested pong can come first, so every request raced again.
+
+## What stays
+
+- **Weights.** The review proposed one outlier threshold. But at 75% load on three gateways, one that keeps a third of its CPU must keep a part of its clients: the other two can carry only 67%.
+- **The gradual return,** which removed about 8,000 refusals per restart of a gateway.
+- **A slow upload still looks like silence,** and is restarted until the doubled timeout covers it. That needs the gateway to acknowledge bytes.
