@@ -55,6 +55,14 @@ public record ClusterSpec(
     return new ClusterSpec(topology, newSettings, networkLatencyNanos, diskLatencyNanos);
   }
 
+  /** The storage files stay tiny, because the simulated disks are in memory. */
+  public ClusterSpec withProductionSizes() {
+    NodeSettings defaults = NodeSettings.DEFAULT;
+    return withSettings(
+        new NodeSettings(
+            defaults.layout(), settings.storage(), defaults.reader(), defaults.gateway()));
+  }
+
   public ClusterSpec withTopology(Topology newTopology) {
     return new ClusterSpec(newTopology, settings, networkLatencyNanos, diskLatencyNanos);
   }

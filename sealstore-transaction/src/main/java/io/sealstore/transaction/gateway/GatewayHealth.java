@@ -46,6 +46,10 @@ final class GatewayHealth {
   private final Map<String, ReceivedSummary> summariesByServerId = new TreeMap<>();
   private final Map<String, Integer> weightsByGatewayId = new TreeMap<>();
   private long stallNanos = ReadProber.NEVER_ANSWERED_NANOS;
+
+  /** Omits a stall of only some shards, for which a load balancer must not drop every gateway. */
+  private long totalStallNanos = ReadProber.NEVER_ANSWERED_NANOS;
+
   private long lastOutageNanos;
 
   /** The last time at which this gateway was not stalled, or no other may have worked. */
@@ -76,10 +80,11 @@ final class GatewayHealth {
         () -> NANOSECONDS.toMicros(latencyWeight.getLatencyNanos()));
     metrics.setReadinessGauge(
         "gateway",
-        "Commits, and reads of every shard, complete",
+        "Commits complete, and reads of every shard that another gateway reaches",
         () ->
             !context.health().isStopping
-                && stallNanos < DetectionTiming.STALL_TIMEOUT_NANOS + REPORT_DELAY_NANOS);
+                && !isExcluded
+                && totalStallNanos < DetectionTiming.STALL_TIMEOUT_NANOS + REPORT_DELAY_NANOS);
     environment.addMessageHandler(GatewaySummary.class, (_, summary) -> handleSummary(summary));
     environment.scheduleRepeatedly(DetectionTiming.HEARTBEAT_INTERVAL_NANOS, this::checkHealth);
   }
@@ -134,9 +139,9 @@ final class GatewayHealth {
         environment.getRandom().nextLong(DetectionTiming.HEARTBEAT_INTERVAL_NANOS / 2),
         /* probesAllShards= */ admission.requests.getWaitNanos() > 0);
     // Commits that wait for disk space would wait at any gateway.
-    stallNanos =
-        Math.max(
-            prober.getStallNanos(), diskPressure.isFull() ? 0 : batcher.appends.getStallNanos());
+    long commitStallNanos = diskPressure.isFull() ? 0 : batcher.appends.getStallNanos();
+    stallNanos = Math.max(prober.getStallNanos(), commitStallNanos);
+    totalStallNanos = Math.max(prober.getTotalStallNanos(), commitStallNanos);
 
     List<GatewaySummary> summaries = listSummaries();
     // Any working gateway that a quorum hears is known to some member of another quorum.

@@ -63,6 +63,11 @@ public final class ReadProber {
     return shards.stream().mapToLong(shard -> shard.stallNanos).max().orElse(0);
   }
 
+  /** Returns for how long every shard has answered none of its probes. */
+  public long getTotalStallNanos() {
+    return shards.stream().mapToLong(shard -> shard.stallNanos).min().orElse(0);
+  }
+
   /** Sends this tick's probes after {@code delayNanos}. A late timer adds to their latency. */
   public void advanceTime(long tickNanos, long delayNanos, boolean probesAllShards) {
     if (shards.size() != context.getTopology().shardCount()) {

@@ -93,7 +93,7 @@ public final class ReaderCalls {
   public void startCall(
       int shard, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
     RemoteReader reader = readers.findReader(shard);
-    if (reader == null) {
+    if (reader == null || reader.isLastinglySilent()) {
       onReply.accept(createUnavailableRefusal(readers.getBuckets(shard)));
     } else {
       sendCall(new Call(requestId, message, readers.getBuckets(shard), onReply, reader));
@@ -180,7 +180,9 @@ public final class ReaderCalls {
     }
     for (Call call : List.copyOf(calls.values())) {
       RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
-      if (best == null || clock.getTickNanos() - call.startNanos > Timing.READ_TIMEOUT_NANOS) {
+      if (best == null
+          || best.isLastinglySilent()
+          || clock.getTickNanos() - call.startNanos > Timing.READ_TIMEOUT_NANOS) {
         finishCall(call.requestId, createUnavailableRefusal(call.buckets));
       } else if (isMoveUseful(call, best)) {
         moveCall(call, best);
