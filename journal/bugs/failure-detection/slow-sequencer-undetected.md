@@ -14,3 +14,5 @@ among three noisy machines, and 37 in an overload. It did not settle on the fast
 latency reports from gateways or replicas on other machines, which is speed work.
 
 **Test.** `SlowSequencerScenarioTest.movesToOnlyMachineWithoutCongestion`, expected to fail.
+
+**Ended** by [the candidates' own measurements](../../decisions/failure-detection-as-one-mechanism.md).

@@ -33,6 +33,9 @@ public final class NodeHealth {
   /** Sequencer: the lowest offset that has not been released. */
   public long watermark;
 
+  /** Sequencer or standby: its median round trip to f+1 replicas. */
+  public long quorumLatencyNanos = SequencerHealth.UNKNOWN_LATENCY_NANOS;
+
   /** Storage: whether the disk has been opened, so that the node answers a seal promptly. */
   public boolean isStorageReady;
 
@@ -128,7 +131,7 @@ public final class NodeHealth {
   public Health createSnapshot() {
     return new Health(
         new LayoutHealth(storedEpoch, isLayoutDiskFull),
-        new SequencerHealth(nextOffset, watermark),
+        new SequencerHealth(nextOffset, watermark, quorumLatencyNanos),
         new StorageHealth(
             isStorageReady,
             sealedEpoch,

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The sequencer leaves a slow machine, and does not circle. Each of three is a layout server too.
@@ -33,7 +32,6 @@ class SlowSequencerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/failure-detection/slow-sequencer-undetected.md")
   void movesToOnlyMachineWithoutCongestion() {
     varyDelays(node -> node.equals(candidates.getLast()) ? 0 : 20, /* seconds= */ 60);
 
@@ -57,10 +55,10 @@ class SlowSequencerScenarioTest {
   }
 
   @Test
-  void triesEachMachineOnceIfLoadIsTheCause() {
+  void movesAtMostOnceIfLoadIsTheCause() {
     varyDelays(node -> node.equals(cluster.getSequencer()) ? 30 : 0, /* seconds= */ 120);
 
-    assertThat(cluster.getLayout().epoch()).isBetween(2L, 3L);
+    assertThat(cluster.getLayout().epoch()).isLessThanOrEqualTo(2);
   }
 
   @Test
@@ -77,6 +75,31 @@ class SlowSequencerScenarioTest {
   @Test
   void staysWhileAllMachinesAreNoisy() {
     varyDelays(_ -> cluster.getSimulation().drawLogUniform(2, 30), /* seconds= */ 120);
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void staysAcrossDistantSites() {
+    candidates.forEach(node -> node.getHost().setSite(node.getId()));
+    List<SimulatedNode> replicas = cluster.getReplicas(0);
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get(index).getHost().setSite(candidates.get(index).getId());
+    }
+    cluster.getNetwork().setSiteRoundTrip(Duration.ofMillis(20));
+
+    cluster.runFor(Duration.ofSeconds(120));
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+  }
+
+  /** Each machine in turn is slow for 3 s, as on a host that is shared with other work. */
+  @Test
+  void staysWhileSlownessIsBrief() {
+    for (int step = 0; step < 40; step++) {
+      SimulatedNode slowNode = candidates.get(step % candidates.size());
+      varyDelays(node -> node.equals(slowNode) ? 60 : 0, /* seconds= */ 3);
+    }
 
     assertThat(cluster.getLayout().epoch()).isEqualTo(1);
   }

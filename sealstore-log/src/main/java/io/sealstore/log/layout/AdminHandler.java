@@ -3,8 +3,8 @@ package io.sealstore.log.layout;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.cluster.RecoveryQuorum;
+import io.sealstore.log.layout.detection.NodeClassifier;
 import io.sealstore.log.layout.detection.NodeMonitor;
-import io.sealstore.log.layout.placement.CandidateSelector;
 import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.log.layout.reconfiguration.Controller;
 import io.sealstore.protocol.Role;
@@ -38,20 +38,14 @@ final class AdminHandler {
 
   private final ClusterView cluster;
   private final NodeMonitor monitor;
-  private final CandidateSelector selector;
-  private final Planner planner;
+  private final NodeClassifier classifier;
   private final Controller controller;
 
   AdminHandler(
-      ClusterView cluster,
-      NodeMonitor monitor,
-      CandidateSelector selector,
-      Planner planner,
-      Controller controller) {
+      ClusterView cluster, NodeMonitor monitor, NodeClassifier classifier, Controller controller) {
     this.cluster = cluster;
     this.monitor = monitor;
-    this.selector = selector;
-    this.planner = planner;
+    this.classifier = classifier;
     this.controller = controller;
   }
 
@@ -112,9 +106,9 @@ final class AdminHandler {
               + " cannot be drained, because no other node can replace it; each of its groups needs a spare that is up, has disk space, and is in a failure domain of no other member");
     }
     if (!request.isSequencerOnly()) {
-      selector.drainMember(monitor.getNodeStatus(nodeId).member());
+      classifier.drainMember(monitor.getNodeStatus(nodeId).member());
     } else if (!isDrained) {
-      selector.requestHandOver();
+      classifier.requestHandOver();
     }
     return new DrainReply(request.requestId(), isDrained, layout.epoch());
   }
@@ -166,6 +160,7 @@ final class AdminHandler {
   }
 
   private boolean canReplaceNode(DrainRequest request) {
+    var planner = new Planner(classifier.classifyNodes());
     return planner.canSeal()
         && planner
             .placeMembers(
@@ -173,7 +168,7 @@ final class AdminHandler {
                 (role, member) ->
                     member.nodeId().equals(request.nodeId())
                         ? request.isSequencerOnly() && role != Role.SEQUENCER
-                        : !selector.isDrained(member))
+                        : !planner.getState().isDrained(member))
             .filter(next -> keepsGroupSizes(request.nodeId(), next))
             .isPresent();
   }
@@ -190,6 +185,7 @@ final class AdminHandler {
   }
 
   private Optional<String> findPendingBootstrapReason(Layout layout) {
+    var planner = new Planner(classifier.classifyNodes());
     if (!planner.hasLayoutQuorum()) {
       return Optional.of(
           "Waiting for all of the layout servers, nodes="

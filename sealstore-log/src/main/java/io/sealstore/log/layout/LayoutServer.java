@@ -8,16 +8,13 @@ import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.LagDetector;
 import io.sealstore.log.layout.detection.LinkMonitor;
+import io.sealstore.log.layout.detection.MemberHistory;
+import io.sealstore.log.layout.detection.NodeClassifier;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.detection.ProgressMonitor;
-import io.sealstore.log.layout.detection.SequencerLatencyMonitor;
 import io.sealstore.log.layout.paxos.Acceptor;
 import io.sealstore.log.layout.paxos.AcceptorStore;
 import io.sealstore.log.layout.paxos.RestartQuery;
-import io.sealstore.log.layout.placement.CandidateSelector;
-import io.sealstore.log.layout.placement.DrainedNodes;
-import io.sealstore.log.layout.placement.MemberHistory;
-import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.log.layout.reconfiguration.Controller;
 import io.sealstore.log.layout.reconfiguration.EpochLog;
 import io.sealstore.log.layout.status.ClusterGauges;
@@ -48,27 +45,16 @@ public final class LayoutServer {
     var restartQuery = new RestartQuery(context, cluster, store, settings);
     new Acceptor(environment, store, restartQuery);
 
-    var clock = new PauseAwareClock(environment, /* maxStepNanos= */ 2 * settings.tickNanos());
+    var clock = new PauseAwareClock(environment, /* maxStepNanos= */ settings.tickNanos() * 5 / 4);
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
-    var links = new LinkMonitor(environment, cluster, monitor, clock, settings);
+    var links = new LinkMonitor(context, cluster, monitor, clock, settings);
     var progress = new ProgressMonitor(context, cluster, monitor, links, clock, settings);
     var lags = new LagDetector(environment, cluster, monitor, progress, settings);
-    var latencies = new SequencerLatencyMonitor(context, cluster, monitor, settings);
-    var detector =
-        new FailureDetector(environment, cluster, monitor, progress, links, latencies, settings);
+    var detector = new FailureDetector(environment, cluster, monitor, progress, links, settings);
 
     var history = new MemberHistory(context, monitor, settings);
-    var selector =
-        new CandidateSelector(
-            cluster,
-            monitor,
-            detector,
-            links,
-            latencies,
-            history,
-            new DrainedNodes(context, cluster));
-    var planner = new Planner(cluster, monitor, detector, selector);
-    new DiskPressureReporter(environment, cluster, monitor, planner);
+    var classifier = new NodeClassifier(context, cluster, monitor, detector, links, history);
+    var diskPressure = new DiskPressureReporter(environment, cluster, monitor, classifier);
     new DiskBudgetReporter(environment, cluster, monitor);
     new UpgradeFinalizer(environment, cluster, monitor, new TrimLeases(context, cluster));
     var epochLog = new EpochLog(context, cluster, monitor);
@@ -78,7 +64,7 @@ public final class LayoutServer {
             cluster,
             monitor,
             detector,
-            planner,
+            classifier,
             history,
             epochLog,
             store,
@@ -94,10 +80,11 @@ public final class LayoutServer {
           monitor.checkIsolation();
           progress.checkProgress();
           lags.sampleWatermark();
+          diskPressure.updatePressure();
           controller.checkCluster();
         });
 
-    var admin = new AdminHandler(cluster, monitor, selector, planner, controller);
+    var admin = new AdminHandler(cluster, monitor, classifier, controller);
     var reporter =
         new StatusReporter(
             context,
@@ -106,7 +93,7 @@ public final class LayoutServer {
             progress,
             links,
             lags,
-            planner,
+            classifier,
             epochLog,
             () -> controller.findRefusal().or(detector::findPeerRefusal));
     ClusterGauges.registerGauges(environment.getMetrics(), reporter);

@@ -104,7 +104,6 @@ public sealed interface LayoutMessage extends Message {
    * The nodes that one layout server suspects, sent to the others.
    *
    * @param isEpochStalled whether a stall of commits or reads calls for another sequencer
-   * @param isSequencerSlow whether a standby would be much faster
    * @param reconfigurationReason why its controller is ending {@code epoch}, or empty if it is idle
    * @param refusals the evidence of lost disks that it has found in {@code epoch}, if any
    */
@@ -114,7 +113,6 @@ public sealed interface LayoutMessage extends Message {
       long epoch,
       List<String> nodeIds,
       boolean isEpochStalled,
-      boolean isSequencerSlow,
       String reconfigurationReason,
       List<Problem> refusals)
       implements LayoutMessage {}
@@ -211,9 +209,13 @@ public sealed interface LayoutMessage extends Message {
       List<String> silentIds)
       implements LayoutMessage {}
 
-  /** Asks a node to send {@link Echo} to {@code nodeIds}, and then a {@link LinkReport}. */
+  /** The sequencer sends it between its heartbeats, so that its pause is found sooner. */
+  @WireId(149)
+  record KeepAlive(Member sequencer, long epoch) implements LayoutMessage {}
+
+  /** Asks a node to test its links now, instead of within a second. */
   @WireId(151)
-  record LinkTest(List<String> nodeIds) implements LayoutMessage {}
+  record LinkTest() implements LayoutMessage {}
 
   /** Any node answers with {@link EchoReply}. */
   @WireId(152)
@@ -224,7 +226,8 @@ public sealed interface LayoutMessage extends Message {
   record EchoReply(long requestId) implements LayoutMessage {}
 
   /**
-   * Tells all layout servers the last result of each link that {@code nodeId} has recently tested.
+   * Tells all layout servers the last result of each link that {@code nodeId} has recently tested,
+   * while one has failed and once afterwards.
    *
    * @param unreachableIds the nodes that did not answer in time
    * @param silentIds those of them that sent no late answer to an earlier test either

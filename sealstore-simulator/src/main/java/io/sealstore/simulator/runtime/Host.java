@@ -18,6 +18,7 @@ public final class Host {
   boolean isPortBlocked;
   long congestionNanos;
   long wallClockErrorMillis;
+  String site = "";
 
   private final String id;
   private double clockRate = 1;
@@ -47,6 +48,11 @@ public final class Host {
   /** Sets by how much the wall clock of this host is ahead of the true time. */
   public void setWallClockError(Duration error) {
     wallClockErrorMillis = error.toMillis();
+  }
+
+  /** Puts this host into the site {@code name}; see {@link SimulatedNetwork#setSiteRoundTrip}. */
+  public void setSite(String name) {
+    site = name;
   }
 
   /** Delays each packet from or to this host by up to {@code delayNanos} more. */

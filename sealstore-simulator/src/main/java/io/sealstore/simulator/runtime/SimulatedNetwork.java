@@ -7,6 +7,7 @@ import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -30,6 +31,8 @@ public final class SimulatedNetwork {
   private final List<Socket> stalledSockets = new ArrayList<>();
   private final ByteBuf codecBuffer = Unpooled.buffer();
   private MessageFaults faults = MessageFaults.NONE;
+  private long siteDelayNanos;
+  long messageCostNanos;
 
   /** A packet takes between once and three times {@code latencyNanos}. */
   public SimulatedNetwork(Simulation simulation, long latencyNanos) {
@@ -73,6 +76,16 @@ public final class SimulatedNetwork {
     return rule;
   }
 
+  /** Adds {@code roundTrip} between hosts of different sites. */
+  public void setSiteRoundTrip(Duration roundTrip) {
+    siteDelayNanos = roundTrip.toNanos() / 2;
+  }
+
+  /** Blocks a process for {@code cost} for each message that it sends to or gets from another. */
+  public void setMessageCost(Duration cost) {
+    messageCostNanos = cost.toNanos();
+  }
+
   public void setMessageFaults(MessageFaults newFaults) {
     faults = newFaults;
   }
@@ -105,7 +118,8 @@ public final class SimulatedNetwork {
 
   long drawLatencyNanos(Host sender, Host receiver) {
     long jitterNanos = 2 * latencyNanos + sender.congestionNanos + receiver.congestionNanos;
-    return latencyNanos + simulation.getRandom().nextLong(jitterNanos);
+    long distanceNanos = sender.site.equals(receiver.site) ? 0 : siteDelayNanos;
+    return latencyNanos + distanceNanos + simulation.getRandom().nextLong(jitterNanos);
   }
 
   boolean canDeliver(Host sender, Host receiver) {

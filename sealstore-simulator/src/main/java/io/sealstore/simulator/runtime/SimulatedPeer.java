@@ -34,6 +34,7 @@ final class SimulatedPeer implements Peer {
   public void send(Message message) {
     var transmission = new Transmission(process.getEnvironment(), remoteHost.getId(), message);
     network.reportSend(transmission);
+    process.chargeMessage();
     if (socket == null && isOutbound && process.isRunning()) {
       attachSocket(Socket.connect(process.host, remoteHost, this, nextAttemptNanos));
     }

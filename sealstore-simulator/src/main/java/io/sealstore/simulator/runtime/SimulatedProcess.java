@@ -5,11 +5,13 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -31,6 +33,11 @@ public final class SimulatedProcess implements Scheduler, Network {
   private final List<SimulatedPeer> unflushedPeers = new ArrayList<>();
   private final List<Runnable> pausedEvents = new ArrayList<>();
   private final Runnable flushEvent = this::finishBatch;
+
+  /** The events that wait until the process has paid for its messages, at {@link #idleNanos}. */
+  private final Queue<Runnable> delayedEvents = new ArrayDeque<>();
+
+  private long idleNanos;
   private long clockJumpNanos;
   private boolean isSuspended;
   private long suspensionStartNanos;
@@ -109,8 +116,33 @@ public final class SimulatedProcess implements Scheduler, Network {
     return new SimulatedPeer(this, host.network.getHost(nodeId), /* isOutbound= */ true);
   }
 
-  /** Runs {@code event} now, after a pause, or never if the process has ended. */
+  /** Runs {@code event} now, after earlier work or a pause, or never if the process has ended. */
   public void runEvent(Runnable event) {
+    if (delayedEvents.isEmpty() && simulation.getNanoTime() >= idleNanos) {
+      startEvent(event);
+      return;
+    }
+    if (delayedEvents.isEmpty()) {
+      simulation.schedule(idleNanos - simulation.getNanoTime(), this::runDelayedEvents);
+    }
+    delayedEvents.add(event);
+  }
+
+  void chargeMessage() {
+    idleNanos = Math.max(idleNanos, simulation.getNanoTime()) + host.network.messageCostNanos;
+  }
+
+  private void runDelayedEvents() {
+    while (!delayedEvents.isEmpty() && simulation.getNanoTime() >= idleNanos) {
+      startEvent(delayedEvents.element());
+      delayedEvents.remove();
+    }
+    if (!delayedEvents.isEmpty()) {
+      simulation.schedule(idleNanos - simulation.getNanoTime(), this::runDelayedEvents);
+    }
+  }
+
+  private void startEvent(Runnable event) {
     if (isPaused) {
       pausedEvents.add(event);
     } else if (isRunning) {

@@ -142,8 +142,10 @@ final class Socket {
     } else {
       for (int index = 0; index < packet.messages().size() && !isClosed; index++) {
         Transmission transmission = packet.messages().get(index);
-        receiver.process.runEvent(
-            () -> network.deliverMessage(receiver.process, receiver, transmission));
+        receiver.process.runEvent(() -> {
+          receiver.process.chargeMessage();
+          network.deliverMessage(receiver.process, receiver, transmission);
+        });
       }
     }
   }

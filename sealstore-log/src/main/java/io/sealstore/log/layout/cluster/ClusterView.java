@@ -1,6 +1,7 @@
 package io.sealstore.log.layout.cluster;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import io.sealstore.log.LayoutTracker;
@@ -12,6 +13,7 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -38,6 +40,9 @@ public final class ClusterView {
   private final LayoutAmendments amendments;
   private final Map<String, Topology.Node> nodesById = new HashMap<>();
   private List<Topology.Node> layoutNodes = List.of();
+  private Map<Role, List<Topology.Node>> eligibleNodes = Map.of();
+  private Map<Role, List<String>> nodeIdsByRole = Map.of();
+  private List<List<String>> readerIdsByShard = List.of();
   private Layout initialLayout = Layout.NONE;
   private IntSupplier unconfirmedServerCount = () -> 0;
 
@@ -78,6 +83,19 @@ public final class ClusterView {
     remainingNodes.removeAll(selectedNodes);
     selectedNodes.addAll(remainingNodes);
     layoutNodes = selectedNodes;
+    eligibleNodes = new EnumMap<>(Role.class);
+    nodeIdsByRole = new EnumMap<>(Role.class);
+    for (Role role : Role.values()) {
+      eligibleNodes.put(role, role == Role.LAYOUT ? layoutNodes : topology.getNodes(role));
+      nodeIdsByRole.put(role, topology.getNodeIds(role));
+    }
+    readerIdsByShard =
+        List.copyOf(
+            topology.getNodes(Role.READER).stream()
+                .collect(
+                    groupingBy(
+                        Topology.Node::shard, TreeMap::new, mapping(Topology.Node::id, toList())))
+                .values());
   }
 
   public RecoveryQuorum getRecoveryQuorum() {
@@ -131,9 +149,26 @@ public final class ClusterView {
         .toList();
   }
 
-  /** Returns the nodes that a layout may name in {@code role}, in the order of preference. */
-  public List<Topology.Node> getEligibleNodes(Role role) {
-    return role == Role.LAYOUT ? layoutNodes : getTopology().getNodes(role);
+  /** Returns the nodes that a layout may name in each role, in the order of preference. */
+  public Map<Role, List<Topology.Node>> getEligibleNodes() {
+    return eligibleNodes;
+  }
+
+  public List<String> getNodeIds(Role role) {
+    return nodeIdsByRole.getOrDefault(role, List.of());
+  }
+
+  public List<List<String>> getReaderIdsByShard() {
+    return readerIdsByShard;
+  }
+
+  /** Returns the nodes that the current layout names, or the next one may. */
+  public Set<String> listMemberCandidateIds() {
+    Set<String> nodeIds = new LinkedHashSet<>(getNodeIds(Role.LAYOUT));
+    nodeIds.addAll(getNodeIds(Role.SEQUENCER));
+    nodeIds.addAll(getNodeIds(Role.STORAGE));
+    Membership.of(getLayout()).getMembers().forEach(member -> nodeIds.add(member.nodeId()));
+    return nodeIds;
   }
 
   /**

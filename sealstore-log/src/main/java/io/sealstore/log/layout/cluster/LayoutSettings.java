@@ -35,4 +35,9 @@ public record LayoutSettings(
           /* takeoverDelayNanos= */ MILLISECONDS.toNanos(75),
           /* sealGraceNanos= */ MILLISECONDS.toNanos(50),
           /* phaseTimeoutNanos= */ MILLISECONDS.toNanos(1000));
+
+  /** The sequencer sends a message on every tick, so less of its silence is normal. */
+  public long getSequencerSilenceTimeoutNanos() {
+    return silenceTimeoutNanos * 2 / 3;
+  }
 }

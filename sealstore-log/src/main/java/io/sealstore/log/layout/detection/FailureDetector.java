@@ -2,16 +2,12 @@ package io.sealstore.log.layout.detection;
 
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
-import io.sealstore.log.layout.cluster.Membership;
-import io.sealstore.protocol.Role;
-import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Suspicions;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +27,6 @@ public final class FailureDetector {
       long epoch,
       Set<String> nodeIds,
       boolean isEpochStalled,
-      boolean isSequencerSlow,
       String reason,
       List<Problem> refusals) {}
 
@@ -40,7 +35,6 @@ public final class FailureDetector {
   private final NodeMonitor monitor;
   private final ProgressMonitor progress;
   private final LinkMonitor links;
-  private final SequencerLatencyMonitor latencies;
   private final LayoutSettings settings;
   private final String selfId;
 
@@ -55,14 +49,12 @@ public final class FailureDetector {
       NodeMonitor monitor,
       ProgressMonitor progress,
       LinkMonitor links,
-      SequencerLatencyMonitor latencies,
       LayoutSettings settings) {
     this.environment = environment;
     this.cluster = cluster;
     this.monitor = monitor;
     this.progress = progress;
     this.links = links;
-    this.latencies = latencies;
     this.settings = settings;
     selfId = environment.getSelf().nodeId();
 
@@ -86,9 +78,8 @@ public final class FailureDetector {
         new Suspicions(
             selfId,
             layout.epoch(),
-            listObservedNodeIds().stream().filter(monitor::isSuspected).toList(),
+            cluster.listMemberCandidateIds().stream().filter(monitor::isSuspected).toList(),
             progress.shouldEndEpoch(),
-            latencies.isSequencerSlow(),
             reconfigurationReason,
             refusals);
     long nowNanos = environment.getNanoTime();
@@ -112,37 +103,27 @@ public final class FailureDetector {
         || (cluster.isDeclaredLost(nodeId) && !monitor.isUp(nodeId));
   }
 
-  public boolean isSuspectedByAny(String nodeId) {
+  boolean isSuspectedByAny(String nodeId) {
     return countReports(report -> report.nodeIds().contains(nodeId)) > 0;
   }
 
   /** One server is not enough, because it may hear only the gateways on its side of a cut link. */
-  public boolean isEpochStalled() {
+  boolean isEpochStalled() {
     Layout layout = cluster.getLayout();
     return countReports(report -> report.isEpochStalled() && report.epoch() == layout.epoch())
-        >= cluster.getObserverQuorumSize();
-  }
-
-  public boolean isSequencerSlow() {
-    Layout layout = cluster.getLayout();
-    return countReports(report -> report.isSequencerSlow() && report.epoch() == layout.epoch())
         >= cluster.getObserverQuorumSize();
   }
 
   /** Returns how many nodes that have not failed the server {@code observerId} misses. */
   public long countUnreachableNodes(String observerId) {
     Report report = reports.get(observerId);
+    Set<String> observedIds = cluster.listMemberCandidateIds();
     return Stream.concat(
             report == null ? Stream.empty() : report.nodeIds().stream(),
             links.getUnreachableIds(observerId).stream())
         .distinct()
-        .filter(id -> !hasFailed(id) && listObservedNodeIds().contains(id))
+        .filter(id -> !hasFailed(id) && observedIds.contains(id))
         .count();
-  }
-
-  /** Returns whether the incarnation {@code member} has failed or was succeeded by another. */
-  public boolean isLost(Member member) {
-    return hasFailed(member.nodeId()) || monitor.hasRestarted(member);
   }
 
   /** Returns why another live controller is ending the current epoch, if one is. */
@@ -153,18 +134,6 @@ public final class FailureDetector {
   /** A spare, or a server whose turn never comes, learns of a refusal only this way. */
   public Optional<Problem> findPeerRefusal() {
     return streamPeerReports().flatMap(report -> report.refusals().stream()).findFirst();
-  }
-
-  /** Returns the nodes that the current layout names, or the next one may. */
-  private Set<String> listObservedNodeIds() {
-    Set<String> nodeIds = new LinkedHashSet<>();
-    for (Topology.Node node : cluster.getTopology().nodes()) {
-      if (node.hasRole(Role.LAYOUT) || node.hasRole(Role.SEQUENCER) || node.hasRole(Role.STORAGE)) {
-        nodeIds.add(node.id());
-      }
-    }
-    Membership.of(cluster.getLayout()).getMembers().forEach(member -> nodeIds.add(member.nodeId()));
-    return nodeIds;
   }
 
   private int countReports(Predicate<Report> condition) {
@@ -211,7 +180,6 @@ public final class FailureDetector {
         suspicions.epoch(),
         new HashSet<>(suspicions.nodeIds()),
         suspicions.isEpochStalled(),
-        suspicions.isSequencerSlow(),
         suspicions.reconfigurationReason(),
         suspicions.refusals());
   }

@@ -3,16 +3,19 @@ package io.sealstore.log.layout.detection;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.DrainNotice;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.KeepAlive;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.Probe;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 
 /**
- * Reports a node's incarnation, epoch and health to the layout servers, and on request which of its
- * links work. Every node runs one.
+ * Reports a node's incarnation, epoch and health to the layout servers, and which of its links
+ * fail. Every node runs one.
  */
 public final class HeartbeatSender {
   private final NodeContext context;
@@ -26,6 +29,10 @@ public final class HeartbeatSender {
     context.health().highestVersion = environment.getVersions().highest();
     long intervalNanos = settings.heartbeatIntervalNanos();
     new LinkTester(environment, cluster, intervalNanos);
+    if (context.getTopology().getNode(environment.getSelf().nodeId()).hasRole(Role.SEQUENCER)) {
+      new QuorumLatencyProbe(context, cluster);
+      environment.scheduleRepeatedly(settings.tickNanos(), this::sendKeepAlives);
+    }
     environment.addMessageHandler(Probe.class, this::handleProbe);
     environment.addMessageHandler(DrainNotice.class, (_, notice) -> handleDrainNotice(notice));
     environment.schedule(0, this::sendHeartbeats);
@@ -51,6 +58,16 @@ public final class HeartbeatSender {
     Heartbeat heartbeat = createHeartbeat(0);
     for (String nodeId : cluster.getLayoutNodeIds()) {
       environment.getPeer(nodeId).send(heartbeat);
+    }
+  }
+
+  private void sendKeepAlives() {
+    Layout layout = cluster.getLayout();
+    if (layout.sequencer().equals(environment.getSelf())) {
+      var keepAlive = new KeepAlive(layout.sequencer(), layout.epoch());
+      cluster.getLayoutNodeIds().stream()
+          .filter(layout.layoutServers()::hasNode)
+          .forEach(nodeId -> environment.getPeer(nodeId).send(keepAlive));
     }
   }
 

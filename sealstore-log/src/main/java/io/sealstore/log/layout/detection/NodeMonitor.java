@@ -11,6 +11,7 @@ import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.KeepAlive;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.Probe;
 import io.sealstore.protocol.message.Message;
@@ -22,7 +23,6 @@ import io.sealstore.protocol.runtime.Timing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,7 @@ public final class NodeMonitor {
     @Nullable Peer inboundPeer;
     @Nullable Heartbeat heartbeat;
     long heartbeatNanos;
+    boolean sendsKeepAlives;
     int disconnectCount;
     int heartbeatsWithoutAnswer;
     int heartbeatsWithoutOutboundAnswer;
@@ -67,7 +68,7 @@ public final class NodeMonitor {
   private final Environment environment;
   private final ClusterView cluster;
   private final PauseAwareClock clock;
-  private final long silenceTimeoutNanos;
+  private final LayoutSettings settings;
   private final Map<String, Observation> observations = new HashMap<>();
   private final Map<Peer, Observation> observationsByPeer = new HashMap<>();
   private final Metrics.Counter failedReconnectCounter;
@@ -86,13 +87,14 @@ public final class NodeMonitor {
     this.environment = environment;
     this.cluster = cluster;
     this.clock = clock;
-    silenceTimeoutNanos = settings.silenceTimeoutNanos();
+    this.settings = settings;
     updateNodes();
     failedReconnectCounter =
         environment
             .getMetrics()
             .getCounter("layout_failed_reconnects", "Nodes suspected after a failed reconnect");
     environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
+    environment.addMessageHandler(KeepAlive.class, (_, keepAlive) -> handleKeepAlive(keepAlive));
     environment.addDisconnectHandler(this::handleDisconnect);
   }
 
@@ -129,7 +131,7 @@ public final class NodeMonitor {
     return observation != null
         && observation.heartbeat != null
         && observation.disconnectCount < DISCONNECTS_OF_DEAD_PROCESS
-        && clock.getNanoTime() - observation.heartbeatNanos < silenceTimeoutNanos;
+        && clock.getNanoTime() - observation.heartbeatNanos < getSilenceTimeoutNanos(observation);
   }
 
   /** Returns whether exactly this incarnation is up. */
@@ -155,7 +157,7 @@ public final class NodeMonitor {
   }
 
   List<String> listLiveNodeIds(Role role) {
-    return cluster.getTopology().getNodeIds(role).stream().filter(this::isUp).toList();
+    return cluster.getNodeIds(role).stream().filter(this::isUp).toList();
   }
 
   /** A node that is not configured is always suspected. */
@@ -165,7 +167,7 @@ public final class NodeMonitor {
       return true;
     }
     long silenceNanos = clock.getNanoTime() - Math.max(observation.heartbeatNanos, isolatedNanos);
-    return silenceNanos >= silenceTimeoutNanos
+    return silenceNanos >= getSilenceTimeoutNanos(observation)
         || (observation.disconnectCount >= DISCONNECTS_OF_DEAD_PROCESS
             && observation.disconnectNanos > isolatedNanos);
   }
@@ -189,12 +191,23 @@ public final class NodeMonitor {
     return witnessedWatermark;
   }
 
-  /** Returns how long ago {@code member} has stopped gracefully, or should have by its deadline. */
-  public OptionalLong findStopAgeNanos(Member member) {
-    Observation observation = observations.get(member.nodeId());
-    return observation != null && member.equals(observation.stoppingMember)
-        ? OptionalLong.of(clock.getNanoTime() - observation.stopNanos)
-        : OptionalLong.empty();
+  /** Returns the one that has stopped gracefully within {@code maxAgeNanos}, or 0. */
+  long getStoppedIncarnation(String nodeId, long maxAgeNanos) {
+    Observation observation = observations.get(nodeId);
+    return observation != null
+            && observation.stoppingMember != null
+            && clock.getNanoTime() - observation.stopNanos < maxAgeNanos
+        ? observation.stoppingMember.incarnation()
+        : 0;
+  }
+
+  /** Returns whether the node is up, but has missed a third of its silence timeout. */
+  boolean isOverdue(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation != null
+        && isUp(nodeId)
+        && clock.getNanoTime() - observation.heartbeatNanos
+            > getSilenceTimeoutNanos(observation) / 3;
   }
 
   public Health getHealth(String nodeId) {
@@ -224,6 +237,23 @@ public final class NodeMonitor {
     if (observation != null) {
       Peer inboundPeer = observation.inboundPeer;
       (inboundPeer != null && isUp(nodeId) ? inboundPeer : observation.outboundPeer).send(message);
+    }
+  }
+
+  private long getSilenceTimeoutNanos(Observation observation) {
+    return observation.sendsKeepAlives
+        ? settings.getSequencerSilenceTimeoutNanos()
+        : settings.silenceTimeoutNanos();
+  }
+
+  private void handleKeepAlive(KeepAlive keepAlive) {
+    Observation observation = observations.get(keepAlive.sequencer().nodeId());
+    if (observation != null
+        && keepAlive.epoch() == cluster.getLayout().epoch()
+        && isUp(keepAlive.sequencer())
+        && observation.heartbeatsWithoutAnswer <= MAX_HEARTBEATS_WITHOUT_ANSWER) {
+      observation.sendsKeepAlives = true;
+      observation.heartbeatNanos = clock.getNanoTime();
     }
   }
 
@@ -268,6 +298,7 @@ public final class NodeMonitor {
     observation.heartbeat = heartbeat;
     observation.heartbeatNanos = clock.getNanoTime();
     observation.disconnectCount = 0;
+    observation.sendsKeepAlives &= heartbeat.node().equals(layout.sequencer());
     if (!sender.equals(observation.outboundPeer) && !sender.equals(observation.inboundPeer)) {
       observationsByPeer.remove(observation.inboundPeer);
       observationsByPeer.put(sender, observation);

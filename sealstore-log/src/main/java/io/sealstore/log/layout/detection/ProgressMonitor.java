@@ -259,11 +259,12 @@ public final class ProgressMonitor {
     int workingCount = isMoveExpected ? 0 : workingGatewayIds.size();
     List<GatewayWeight> weights = new ArrayList<>();
     List<String> silentIds = new ArrayList<>();
-    for (String nodeId : cluster.getTopology().getNodeIds(Role.GATEWAY)) {
+    for (String nodeId : cluster.getNodeIds(Role.GATEWAY)) {
       int weight = getState(nodeId).weight();
       if (!monitor.isUp(nodeId)) {
         silentIds.add(nodeId);
-      } else if (workingCount > 0 && (isGatewayStalled(nodeId) || links.areCommitsCut(nodeId))) {
+      } else if (workingCount > 0
+          && (isGatewayStalled(nodeId) || links.getConnectivity().areCommitsCut(nodeId))) {
         weights.add(new GatewayWeight(nodeId, GatewayWeight.UNAVAILABLE));
       } else if (weight < GatewayWeight.FULL) {
         weights.add(new GatewayWeight(nodeId, weight));

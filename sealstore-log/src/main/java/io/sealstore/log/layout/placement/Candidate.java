@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.placement;
 
+import io.sealstore.log.layout.cluster.NodeState;
 import io.sealstore.protocol.log.Member;
 
 /**
@@ -9,7 +10,7 @@ import io.sealstore.protocol.log.Member;
  * @param isUnsuitable whether a spare should replace it, because it is full, slow or drained
  * @param wasDrained whether its node has been drained, in this incarnation or an earlier one
  * @param isRepaired whether it is a replica that holds its whole stripe, outside an outage
- * @param lastStripeIndex the stripe whose entries it probably holds, or {@link #NO_STRIPE}
+ * @param lastStripeIndex the stripe whose entries it probably holds, or {@link NodeState#NO_STRIPE}
  */
 record Candidate(
     Member member,
@@ -19,8 +20,6 @@ record Candidate(
     boolean wasDrained,
     boolean isRepaired,
     int lastStripeIndex) {
-  static final int NO_STRIPE = -1;
-
   /** Returns whether any other spare is better. */
   boolean isLastChoice() {
     return isUnsuitable || wasDrained;

@@ -5,10 +5,11 @@ import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.FailureDetector;
+import io.sealstore.log.layout.detection.MemberHistory;
+import io.sealstore.log.layout.detection.NodeClassifier;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.paxos.AcceptorStore;
 import io.sealstore.log.layout.paxos.RestartQuery;
-import io.sealstore.log.layout.placement.MemberHistory;
 import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Ballot;
@@ -44,7 +45,7 @@ public final class Controller {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final FailureDetector detector;
-  private final Planner planner;
+  private final NodeClassifier classifier;
   private final MemberHistory history;
   private final EpochLog epochLog;
   private final AcceptorStore store;
@@ -63,7 +64,7 @@ public final class Controller {
       ClusterView cluster,
       NodeMonitor monitor,
       FailureDetector detector,
-      Planner planner,
+      NodeClassifier classifier,
       MemberHistory history,
       EpochLog epochLog,
       AcceptorStore store,
@@ -74,7 +75,7 @@ public final class Controller {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
-    this.planner = planner;
+    this.classifier = classifier;
     this.history = history;
     this.epochLog = epochLog;
     this.store = store;
@@ -121,14 +122,15 @@ public final class Controller {
   }
 
   private boolean isOvertakenByOutage(Reconfiguration current) {
-    return current.getPhase() == Reconfiguration.Phase.PROBING && planner.findOutage().isPresent();
+    return current.getPhase() == Reconfiguration.Phase.PROBING
+        && createPlanner().findOutage().isPresent();
   }
 
   private void startAttemptIfDue() {
     // Placement is most of an idle server's work, and only an urgent change needs it on every tick.
     if (!turn.isWaiting()
         && environment.getNanoTime() < nextPlanNanos
-        && !planner.isChangeUrgent()) {
+        && !createPlanner().isChangeUrgent()) {
       return;
     }
     nextPlanNanos = environment.getNanoTime() + settings.heartbeatIntervalNanos();
@@ -153,6 +155,7 @@ public final class Controller {
   }
 
   private Optional<Planner.Plan> createPlan() {
+    Planner planner = createPlanner();
     Optional<Planner.Plan> plan = planner.createPlan();
     if (!hasAcceptedLayout()
         || !planner.hasLayoutQuorum()
@@ -181,7 +184,7 @@ public final class Controller {
             cluster,
             monitor,
             detector,
-            planner,
+            classifier,
             history,
             settings,
             plan,
@@ -269,5 +272,9 @@ public final class Controller {
   private void publishSuspicions() {
     detector.publishSuspicions(
         attempt == null ? "" : attempt.getPlan().reason(), findRefusal().stream().toList());
+  }
+
+  private Planner createPlanner() {
+    return new Planner(classifier.classifyNodes());
   }
 }

@@ -6,9 +6,10 @@ import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.FailureDetector;
+import io.sealstore.log.layout.detection.MemberHistory;
+import io.sealstore.log.layout.detection.NodeClassifier;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.paxos.Proposer;
-import io.sealstore.log.layout.placement.MemberHistory;
 import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Ballot;
@@ -58,7 +59,7 @@ final class Reconfiguration {
   private final Environment environment;
   private final ClusterView cluster;
   private final NodeMonitor monitor;
-  private final Planner planner;
+  private final NodeClassifier classifier;
   private final MemberHistory history;
   private final LayoutSettings settings;
   private final Layout layout;
@@ -82,7 +83,7 @@ final class Reconfiguration {
       ClusterView cluster,
       NodeMonitor monitor,
       FailureDetector detector,
-      Planner planner,
+      NodeClassifier classifier,
       MemberHistory history,
       LayoutSettings settings,
       Planner.Plan plan,
@@ -90,7 +91,7 @@ final class Reconfiguration {
     this.environment = environment;
     this.cluster = cluster;
     this.monitor = monitor;
-    this.planner = planner;
+    this.classifier = classifier;
     this.history = history;
     this.settings = settings;
     this.plan = plan;
@@ -205,7 +206,7 @@ final class Reconfiguration {
     List<String> plannedIds = plannedMembers.getLayoutServerIds();
     Group servers = layout.layoutServers();
     return !plannedMembers.hasBusyVoter(plannedIds.stream().filter(servers::hasNode).toList())
-        && planner
+        && createPlanner()
             .placeMembers(
                 plan.urgency(),
                 (role, member) -> role != Role.LAYOUT || proposer.hasPromised(member))
@@ -251,7 +252,7 @@ final class Reconfiguration {
       enterPhase(Phase.ACCEPTING);
     } else if (plan.urgency() == Planner.Urgency.OUTAGE) {
       // Nodes that failed together with the sequencer may have been detected after the plan.
-      planner.placeMembers(plan.urgency()).ifPresent(plannedMembers::setMembership);
+      createPlanner().placeMembers(plan.urgency()).ifPresent(plannedMembers::setMembership);
       startSealing();
     } else {
       enterPhase(Phase.PROBING);
@@ -261,14 +262,14 @@ final class Reconfiguration {
   private void finishProbing() {
     if (getUnresponsiveMembers().findAny().isEmpty()) {
       startSealing();
-    } else if (plannedMembers.isAwaitingOnlyDisks() && !planner.isChangeUrgent()) {
+    } else if (plannedMembers.isAwaitingOnlyDisks() && !createPlanner().isChangeUrgent()) {
       // No commit waits, so a slow disk may take until it counts as hung.
       postponeTimeout(MAX_REPLY_WAIT_NANOS);
     }
   }
 
   private void startSealing() {
-    enterPhase(planner.canSeal() ? Phase.SEALING : Phase.ABORTED);
+    enterPhase(createPlanner().canSeal() ? Phase.SEALING : Phase.ABORTED);
   }
 
   private void finishSealing() {
@@ -332,7 +333,7 @@ final class Reconfiguration {
       return;
     }
     Optional<Membership> membership =
-        planner.placeMembers(plan.urgency(), plannedMembers::isConfirmed);
+        createPlanner().placeMembers(plan.urgency(), plannedMembers::isConfirmed);
     if (membership.isPresent()) {
       Layout next = Objects.requireNonNull(merge).createNextLayout(membership.get());
       proposal = cluster.getAmendments().amendLayout(next, environment.getSecretRandom());
@@ -394,5 +395,9 @@ final class Reconfiguration {
       case ACCEPTING -> proposer.sendAccept(getProposal());
       case FINISHED, ABORTED -> {}
     }
+  }
+
+  private Planner createPlanner() {
+    return new Planner(classifier.classifyNodes());
   }
 }

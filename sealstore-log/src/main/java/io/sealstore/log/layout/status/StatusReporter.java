@@ -4,6 +4,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.detection.LagDetector;
 import io.sealstore.log.layout.detection.LinkMonitor;
+import io.sealstore.log.layout.detection.NodeClassifier;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.detection.ProgressMonitor;
 import io.sealstore.log.layout.placement.Planner;
@@ -37,9 +38,8 @@ public final class StatusReporter {
   private final ProgressMonitor progress;
   private final LinkMonitor links;
   private final LagDetector lags;
-  private final Planner planner;
-  private final QuorumReporter quorums;
-  private final RedundancyReporter redundancy;
+  private final NodeContext context;
+  private final NodeClassifier classifier;
   private final EpochLog epochLog;
   private final Supplier<Optional<Problem>> refusalSupplier;
 
@@ -50,22 +50,24 @@ public final class StatusReporter {
       ProgressMonitor progress,
       LinkMonitor links,
       LagDetector lags,
-      Planner planner,
+      NodeClassifier classifier,
       EpochLog epochLog,
       Supplier<Optional<Problem>> refusalSupplier) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.progress = progress;
     this.links = links;
-    this.planner = planner;
+    this.context = context;
+    this.classifier = classifier;
     this.lags = lags;
-    quorums = new QuorumReporter(cluster, monitor, planner);
-    redundancy = new RedundancyReporter(context, cluster, monitor, lags, planner, quorums);
     this.epochLog = epochLog;
     this.refusalSupplier = refusalSupplier;
   }
 
   public ClusterStatus createStatus() {
+    var planner = new Planner(classifier.classifyNodes());
+    var quorums = new QuorumReporter(cluster, monitor, planner);
+    var redundancy = new RedundancyReporter(context, cluster, monitor, lags, planner, quorums);
     Layout layout = cluster.getLayout();
     List<Problem> problems = new ArrayList<>();
     refusalSupplier.get().ifPresent(problems::add);
@@ -74,12 +76,12 @@ public final class StatusReporter {
     boolean isAvailable = false;
     if (layout.isBootstrapped()) {
       Problem.findExclusion(layout.history()).ifPresent(problems::add);
-      addLogOutages(layout, problems);
+      addLogOutages(planner, quorums, problems);
       addServingOutages(problems);
       addIncompleteRestore(problems);
       isAvailable = problems.isEmpty();
       if (isAvailable && progress.isOutage()) {
-        problems.add(describeStall(layout));
+        problems.add(describeStall(quorums, layout));
         isAvailable = progress.isAwaitingOnlySlowDisks();
       }
       List<Problem> redundancyProblems = redundancy.listProblems(isRefused);
@@ -121,7 +123,8 @@ public final class StatusReporter {
         problems);
   }
 
-  private void addLogOutages(Layout layout, List<Problem> problems) {
+  private void addLogOutages(Planner planner, QuorumReporter quorums, List<Problem> problems) {
+    Layout layout = cluster.getLayout();
     for (int index = 0; index < layout.stripes().size(); index++) {
       Group stripe = layout.stripes().get(index);
       List<String> fullIds =
@@ -130,7 +133,7 @@ public final class StatusReporter {
                   && monitor.getHealth(member.nodeId()).storage().isDiskFull());
       if (!planner.hasStripeQuorum(stripe)) {
         problems.add(quorums.describeMissingQuorum("Stripe " + index, Role.STORAGE, stripe));
-      } else if (!fullIds.isEmpty() && !planner.hasDiskSpace(stripe)) {
+      } else if (!fullIds.isEmpty() && !planner.getState().hasDiskSpace(stripe)) {
         problems.add(
             new Problem(
                 "In stripe " + index + ", the disks of nodes=" + fullIds + " are full.",
@@ -144,13 +147,13 @@ public final class StatusReporter {
       problems.add(new Problem("No sequencer is up.", "Start one of nodes=" + sequencerIds + "."));
     }
     if (problems.isEmpty()) {
-      findInterruption(layout)
-          .ifPresent(reason -> problems.add(describeInterruption(layout, reason)));
+      findInterruption(planner, layout)
+          .ifPresent(reason -> problems.add(describeInterruption(quorums, layout, reason)));
     }
   }
 
   /** Unlike a controller, the status does not wait until f+1 layout servers suspect a node. */
-  private Optional<String> findInterruption(Layout layout) {
+  private Optional<String> findInterruption(Planner planner, Layout layout) {
     boolean isEveryRoleUp =
         monitor.isUp(layout.sequencer())
             && layout.stripes().stream()
@@ -172,9 +175,9 @@ public final class StatusReporter {
         : Optional.of("too few replicas hear the sequencer");
   }
 
-  private Problem describeStall(Layout layout) {
+  private Problem describeStall(QuorumReporter quorums, Layout layout) {
     if (!progress.isAwaitingDisks()) {
-      return describeInterruption(layout, "no gateway completes requests");
+      return describeInterruption(quorums, layout, "no gateway completes requests");
     }
     List<String> busyIds =
         selectLiveNodeIds(
@@ -186,7 +189,7 @@ public final class StatusReporter {
         "Repair these disks, and start the storage nodes that are down, or a spare one.");
   }
 
-  private Problem describeInterruption(Layout layout, String reason) {
+  private Problem describeInterruption(QuorumReporter quorums, Layout layout, String reason) {
     return new Problem(
         "No commit succeeds in epoch=" + layout.epoch() + ": " + reason + ".",
         quorums

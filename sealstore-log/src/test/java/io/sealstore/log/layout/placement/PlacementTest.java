@@ -3,6 +3,7 @@ package io.sealstore.log.layout.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.Fixtures;
+import io.sealstore.log.layout.cluster.NodeState;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
@@ -124,7 +125,7 @@ class PlacementTest {
               false,
               false,
               true,
-              Candidate.NO_STRIPE));
+              NodeState.NO_STRIPE));
     }
     return candidates;
   }
@@ -137,6 +138,6 @@ class PlacementTest {
         false,
         false,
         true,
-        Candidate.NO_STRIPE);
+        NodeState.NO_STRIPE);
   }
 }

@@ -1,4 +1,4 @@
-package io.sealstore.log.layout.placement;
+package io.sealstore.log.layout.detection;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
@@ -13,10 +13,10 @@ import java.util.Map;
  * The drained incarnation of each node. The node and the layout servers tell each other, so a drain
  * is known for as long as any of them keeps running.
  */
-public final class DrainedNodes {
+final class DrainedNodes {
   private final Map<String, Member> membersByNodeId = new HashMap<>();
 
-  public DrainedNodes(NodeContext context, ClusterView cluster) {
+  DrainedNodes(NodeContext context, ClusterView cluster) {
     context.environment().addMessageHandler(Heartbeat.class, this::handleHeartbeat);
     context
         .topologies()
@@ -28,13 +28,10 @@ public final class DrainedNodes {
     membersByNodeId.put(member.nodeId(), member);
   }
 
-  boolean isDrained(Member member) {
-    return member.equals(membersByNodeId.get(member.nodeId()));
-  }
-
-  /** Returns whether any incarnation of {@code nodeId} was drained. */
-  boolean wasDrained(String nodeId) {
-    return membersByNodeId.containsKey(nodeId);
+  /** Returns 0 if no incarnation of {@code nodeId} was drained. */
+  long getDrainedIncarnation(String nodeId) {
+    Member member = membersByNodeId.get(nodeId);
+    return member == null ? 0 : member.incarnation();
   }
 
   private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {

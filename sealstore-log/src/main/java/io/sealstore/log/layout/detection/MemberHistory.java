@@ -1,9 +1,9 @@
-package io.sealstore.log.layout.placement;
+package io.sealstore.log.layout.detection;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.cluster.Membership;
-import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.log.layout.cluster.NodeState;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -73,7 +73,7 @@ public final class MemberHistory {
   }
 
   int getLastStripeIndex(String nodeId) {
-    return lastStripeIndexes.getOrDefault(nodeId, Candidate.NO_STRIPE);
+    return lastStripeIndexes.getOrDefault(nodeId, NodeState.NO_STRIPE);
   }
 
   private void recordLayout(Layout layout) {

@@ -1,0 +1,46 @@
+# Failure detection as one mechanism
+
+## Problem
+
+On 57 busy machines, the sequencer moved four times in 11 s without a fault. Across simulated sites 20 ms apart it moved every 8 s. A paused sequencer cost 500 to 580 ms.
+The planner asked seven live objects, so a plan could not be reproduced or tested alone. At 1,000 nodes, link tests were 53% of 1.2 million idle messages a second, and one tick of a stall took 157 ms.
+
+## Classify once, then plan
+
+`NodeClassifier` turns all observations into a `ClusterState`. `Planner`, `CandidateSelector` and `Placement` read nothing else.
+The first idea was three classes: healthy, degraded and failed. That loses distinctions which the scenarios need: a quarantined node may join in an outage,
+a full one keeps its stripe without a spare, and a stopped one keeps its membership. So a node has two facts, whether it is heard and whether it has failed, and a set of degradations.
+
+## A slow sequencer
+
+Each layout server timed an echo to each candidate, through a controller with 17 constants. That measures the distance to the observer, which is why a site always preferred its own candidate.
+
+| Option | Result |
+|---|---|
+| Never move | A starved process keeps every commit slow. |
+| Each candidate times the layout servers | With two congested machines of three, the good one's quorum includes a congested server. Not built. |
+| Each candidate times f+1 replicas, and the medians of 5 s are compared at once | Estimated to move within two minutes when all delays are redrawn from 2 to 30 ms twice a second. Not built. |
+| **The same, and the gain must last 5 s and exceed half plus 5 ms** | Chosen. No move in 120 s of that noise, of 3 s bursts, or across sites. It finds the one good machine of three, which the old rule missed. |
+
+A delay that follows the role caused two moves, one for each standby. Now a move blocks the next until the sequencer has been fast for 10 s, so it causes one.
+A fault that hits the successor within those 10 s therefore stays until it stalls commits.
+
+What failed: a candidate first reported nothing until it had 50 rounds, so a process that was starved from its start stayed for over 10 s. Missing rounds now count as slow.
+
+## A paused sequencer
+
+The timeout of 500 ms was one heartbeat interval, a stall of 200 ms and slack. The sequencer now also sends a message every 25 ms, and its timeout is 333 ms.
+300 ms was the goal, but in `doesNotCountOwnPauseAsSilence` the observers count up to 326 ms of a pause that must not end the epoch. For the same reason their clock now advances by at most 31 ms per late tick, not 50.
+The cost is that a stall of 333 to 500 ms now changes the epoch. The other nodes keep 500 ms, because their silence stops no commit.
+
+## Link tests
+
+The layout servers sent every node a list of all its links, once a second. Now a node derives its links from its roles, tests at most 24 per round, and reports only failures.
+Up to 24 links, it tests the same as before. Beyond that, a cut link is found after some rounds, except that a stall tests the sequencers first.
+`Connectivity` visits only the groups that a cut link touches, instead of gateways times readers.
+
+## A silent shard
+
+Reads waited 3 s for a shard without an answering reader, and filled their connection's window of 1,024. A killed shard did no harm, because its reads were refused at once and retried outside the window.
+So a reader that has been silent for 1 s now counts as dead. With 400 ms, a pause of 800 ms no longer filled any queue, which is better for the other shards but refuses reads that were about to be answered.
+A window's queue waits 1.5 s, so 1 s refuses nothing. Readiness ignores a stalled shard unless another gateway reaches it.
