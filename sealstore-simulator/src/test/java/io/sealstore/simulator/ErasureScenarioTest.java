@@ -134,8 +134,9 @@ class ErasureScenarioTest {
     assertThat(listFilesWithValue()).isEmpty();
   }
 
-  /** The spare stores only the first page of its repair. */
-  private void drainSpareDuringRepair() {
+  /** The spare stores its repair only through the page with the value. */
+  private void drainSpareDuringRepair() throws IOException {
+    boolean isValueErased = listFilesWithValue().isEmpty();
     var client = new ScenarioClient(cluster).getApi();
     var random = new Random(1);
     for (int index = 0; index < 20; index++) {
@@ -160,7 +161,9 @@ class ErasureScenarioTest {
         .holdMessages(sent ->
             sent.receiverId().equals(spareId)
                 && sent.message() instanceof StoredEntries page
-                && !page.entries().isEmpty()
+                && (pageCount.get() > 0 || isValueErased
+                    ? !page.entries().isEmpty()
+                    : hasValue(page))
                 && pageCount.incrementAndGet() > 1);
     replicas.getFirst().kill();
     cluster.pollUntil("the second page of the repair is held", () -> pageCount.get() > 1);
@@ -168,6 +171,10 @@ class ErasureScenarioTest {
     cluster.pollUntil(
         "the spare has left the stripe",
         () -> requestDrain(cluster, spareId) && cluster.isFullyReplicated());
+  }
+
+  private static boolean hasValue(StoredEntries page) {
+    return page.entries().stream().anyMatch(entry -> new String(entry, ISO_8859_1).contains(VALUE));
   }
 
   /** The new replica stores the checkpoint, then the earlier entries, and then the trim. */

@@ -9,6 +9,8 @@ import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Staged batches whose gateway stalls, misses replies or cannot reach the replicas. */
@@ -80,10 +82,15 @@ class StagingScenarioTest extends LoadedScenario {
     long holeCount = cluster.getSequencer().getCounter("sequencer_holes");
     long mergedCount = cluster.getSequencer().getCounter("sequencer_merged_entries");
 
-    cluster.runFor(Duration.ofSeconds(3));
+    // The exclusion can end once in this time, which causes one short burst of holes.
+    Set<Long> holeCounts = new HashSet<>(Set.of(holeCount));
+    for (int step = 0; step < 30; step++) {
+      cluster.runFor(Duration.ofMillis(100));
+      holeCounts.add(cluster.getSequencer().getCounter("sequencer_holes"));
+    }
 
     assertThat(holeCount).isPositive();
-    assertThat(cluster.getSequencer().getCounter("sequencer_holes")).isLessThan(holeCount + 10);
+    assertThat(holeCounts).hasSizeLessThanOrEqualTo(3);
     assertThat(cluster.getSequencer().getCounter("sequencer_merged_entries"))
         .isGreaterThan(mergedCount + 10);
     assertThat(cluster.getSequencer().getCounter("sequencer_excluded_batches")).isPositive();
