@@ -117,7 +117,7 @@ class ErasureScenarioTest {
       withExceptions = AssertionError.class)
   void erasesValueFromSpareThatLeftDuringRepair() throws IOException {
     restartStorageNodes();
-    drainSpareDuringRepair();
+    drainSpareDuringRepair(/* isValueTrimmed= */ false);
     runCheckpoint();
     runCheckpoint();
 
@@ -128,15 +128,14 @@ class ErasureScenarioTest {
   void erasesValueByCheckpointBeforeRestartDespiteInterruptedRepair() throws IOException {
     runCheckpoint();
     restartStorageNodes();
-    drainSpareDuringRepair();
+    drainSpareDuringRepair(/* isValueTrimmed= */ true);
     runCheckpoint();
 
     assertThat(listFilesWithValue()).isEmpty();
   }
 
   /** The spare stores its repair only through the page with the value. */
-  private void drainSpareDuringRepair() throws IOException {
-    boolean isValueErased = listFilesWithValue().isEmpty();
+  private void drainSpareDuringRepair(boolean isValueTrimmed) {
     var client = new ScenarioClient(cluster).getApi();
     var random = new Random(1);
     for (int index = 0; index < 20; index++) {
@@ -161,7 +160,7 @@ class ErasureScenarioTest {
         .holdMessages(sent ->
             sent.receiverId().equals(spareId)
                 && sent.message() instanceof StoredEntries page
-                && (pageCount.get() > 0 || isValueErased
+                && (pageCount.get() > 0 || isValueTrimmed
                     ? !page.entries().isEmpty()
                     : hasValue(page))
                 && pageCount.incrementAndGet() > 1);
