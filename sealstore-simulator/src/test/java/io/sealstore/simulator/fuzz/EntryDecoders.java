@@ -83,13 +83,12 @@ final class EntryDecoders {
     }
   }
 
-  /**
-   * A replica stores the merge without another check, so every reader must be able to decode it.
-   */
+  /** A replica validates the merge like any entry, which must reject only a damaged batch. */
   static void mergeBatch(byte[] input) {
     var part = new EntryMerger.Part(input, FilterFormat.encodeOutput(List.of()));
     byte[] merged = new BatchMerger().mergeParts(List.of(part, part));
     assertThat(Entries.isWellFormed(merged)).isTrue();
+    new BatchEntry(BucketRange.ALL).decodeEntry(input);
     assertThatNoException().isThrownBy(() -> new BatchEntry(BucketRange.ALL).decodeEntry(merged));
   }
 

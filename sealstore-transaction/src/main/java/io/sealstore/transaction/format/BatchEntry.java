@@ -197,6 +197,19 @@ public final class BatchEntry {
    * @throws MalformedDataException if it is invalid or lacks a fragment of this shard
    */
   public void decodeEntry(byte[] entry) {
+    decodeHeader(entry);
+    if (kind != EntryKind.BATCH) {
+      checkSplitEntry();
+      return;
+    }
+    try {
+      payload.decodeFragments(entry);
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new MalformedDataException("invalid payload: " + e.getMessage(), e);
+    }
+  }
+
+  void decodeHeader(byte[] entry) {
     ByteBuffer header = getHeaderBody(entry);
     kind = EntryKind.of(entry);
     formatVersion = EntryKind.getVersion(entry);
@@ -223,15 +236,6 @@ public final class BatchEntry {
             : 0;
     expireWithinMillis = kind == EntryKind.TIME_RESET ? Bytes.getLong(entry, sectionEnd) : 0;
     splitPayload = null;
-    if (kind != EntryKind.BATCH) {
-      checkSplitEntry();
-      return;
-    }
-    try {
-      payload.decodeFragments(entry);
-    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-      throw new MalformedDataException("invalid payload: " + e.getMessage(), e);
-    }
   }
 
   /**

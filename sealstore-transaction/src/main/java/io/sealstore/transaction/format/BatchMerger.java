@@ -6,7 +6,6 @@ import io.sealstore.log.storage.EntryMerger;
 import io.sealstore.log.storage.EntryMerger.Part;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.protocol.transaction.Outcome;
 import java.nio.ByteBuffer;
@@ -21,20 +20,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchMerger implements EntryMerger {
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
+  private final ByteRanges records = new ByteRanges();
+  private final ByteRanges fragments = new ByteRanges();
 
+  /** Reads no payload, because the replica validates the result before it stores it. */
   @Override
   public byte[] mergeParts(List<Part> parts) {
     if (parts.size() == 1 && EntryKind.of(parts.getFirst().entry()) != EntryKind.BATCH) {
       return parts.getFirst().entry();
     }
-    int headerBytes = 0;
-    int totalBytes = 0;
-    for (Part part : parts) {
-      headerBytes += EntryKind.BATCH.getHeaderBody(part.entry()).limit();
-      totalBytes += part.entry().length;
+    try {
+      return mergeBatches(parts);
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedDataException("invalid fragments: " + e.getMessage(), e);
+    } finally {
+      records.clear();
+      fragments.clear();
     }
-    ByteBuffer section = Entries.wrap(new byte[Short.BYTES + headerBytes]).position(Short.BYTES);
-    ByteBuffer fragments = Entries.wrap(new byte[totalBytes - headerBytes]);
+  }
+
+  private byte[] mergeBatches(List<Part> parts) {
     List<BatchOrigin> origins = new ArrayList<>(parts.size());
     int recordCount = 0;
     long timeMillis = 0;
@@ -42,7 +47,7 @@ public final class BatchMerger implements EntryMerger {
     // The entry is obsolete if the stamp of any part is (rule 13).
     long barrierOffset = parts.isEmpty() ? 0 : Long.MAX_VALUE;
     for (Part part : parts) {
-      int passedCount = copyPassedRecords(part, section, fragments);
+      int passedCount = selectPassedRecords(part);
       timeMillis = Math.max(timeMillis, batch.getTimeMillis());
       passedMillis = Math.max(passedMillis, batch.getBarrierTime().passedMillis());
       barrierOffset = Math.min(barrierOffset, batch.getBarrierTime().offset());
@@ -54,22 +59,28 @@ public final class BatchMerger implements EntryMerger {
     if (recordCount > Position.MAX_RECORDS_PER_ENTRY) {
       throw new MalformedDataException("recordCount=" + recordCount + " is too high for an entry");
     }
-    section.putShort(0, (short) recordCount);
     var barrierTime = new BarrierTime(barrierOffset, passedMillis, Long.MAX_VALUE);
     var stamp = new BatchStamp(timeMillis, 0, /* isMemoryFull= */ false, barrierTime);
-    return BatchEntry.allocateEntry(
-            EntryKind.BATCH, stamp, origins, section.position(), fragments.position())
-        .put(section.flip())
-        .put(fragments.flip())
-        .array();
+    ByteBuffer output =
+        BatchEntry.allocateEntry(
+            EntryKind.BATCH,
+            stamp,
+            origins,
+            Short.BYTES + records.getSizeBytes(),
+            fragments.getSizeBytes());
+    records.copyTo(output.putShort((short) recordCount));
+    fragments.copyTo(output);
+    return output.array();
   }
 
   /** Returns their count. */
-  private int copyPassedRecords(Part part, ByteBuffer section, ByteBuffer fragments) {
+  private int selectPassedRecords(Part part) {
     byte[] entry = part.entry();
-    batch.decodeEntry(entry);
-    if (batch.getOrigins().size() != 1) {
-      throw new MalformedDataException("originCount=" + batch.getOrigins().size() + " is not 1");
+    batch.decodeHeader(entry);
+    if (batch.getKind() != EntryKind.BATCH || batch.getOrigins().size() != 1) {
+      throw new MalformedDataException(
+          "entryKind=%s with originCount=%s cannot be merged"
+              .formatted(batch.getKind(), batch.getOrigins().size()));
     }
     int recordCount = batch.getSection().getRecordCount();
     @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(part.filterOutput(), recordCount);
@@ -77,14 +88,16 @@ public final class BatchMerger implements EntryMerger {
     int passedCount = 0;
     for (int index = 0; index < recordCount; index++) {
       RecordView record = batch.getSection().getRecord(index);
-      int startOffset = cursor.getOffset() + cursor.getSize();
+      int startOffset = cursor.getEndOffset();
       for (int run = record.getRunStart(); run < record.getRunEnd(); run++) {
-        var _ = cursor.advance();
+        if (!cursor.advance()) {
+          throw new MalformedDataException("run=" + run + " has no fragment");
+        }
       }
       if (refusals[index] == null) {
         passedCount++;
-        section.put(entry, record.getOffset(), record.getEndOffset() - record.getOffset());
-        fragments.put(entry, startOffset, cursor.getOffset() + cursor.getSize() - startOffset);
+        records.addRange(entry, record.getOffset(), record.getEndOffset());
+        fragments.addRange(entry, startOffset, cursor.getEndOffset());
       }
     }
     return passedCount;
