@@ -1,8 +1,13 @@
 """The requests of one run of a transaction's function."""
 
+import time
+
 from ._errors import NotAppliedError
 from ._gateways import Deadline, Gateways
 from ._values import Json
+
+# The cluster remembers the outcomes of recent ids only.
+MAX_ID_AGE_SECONDS = 1.0
 
 
 class Attempt:
@@ -12,8 +17,14 @@ class Attempt:
         self._gateways = gateways
         self._deadline = deadline
         self._retry_token = retry_token
+        self._start_time = time.monotonic()
+        self._transaction_id: str | None = None
         self.position: str | None = None
         self.read_conflict: NotAppliedError | None = None
+
+    def get_transaction_id(self) -> str | None:
+        """Returns the id that came with the first read, while that is recent."""
+        return self._transaction_id if time.monotonic() - self._start_time < MAX_ID_AGE_SECONDS else None
 
     def encode_options(self) -> Json:
         return {"options": {"retryToken": self._retry_token}}
@@ -28,4 +39,5 @@ class Attempt:
                 self.read_conflict = error
             raise
         self.position, self._retry_token = reply["position"], reply["retryToken"]
+        self._transaction_id = reply.get("transactionId", self._transaction_id)
         return reply

@@ -25,16 +25,19 @@ class Call:
     def encode_key(self) -> Json:
         return encode_idempotency_key(self.key)
 
-    def commit_writes(self, request: Json) -> Json:
+    def commit_writes(self, request: Json, read_id: str | None) -> Json:
         """Uses a new id only after the cluster has confirmed that no copy with the previous one can take effect."""
+        # The id of a call with a key must follow that key's fences, so it is fetched last.
+        transaction_id = read_id if self.key is None else None
         while True:
-            transaction_id = self._fetch_transaction_id()
+            transaction_id = transaction_id or self._fetch_transaction_id()
             try:
                 return self._send_commit(request | self.encode_key() | {"transactionId": transaction_id})
             except NotAppliedError as error:
                 if not is_gateway_failure(error):
                     raise
                 self.deadline.wait_for_retry(error)
+                transaction_id = None
 
     def roll_back(self, request: Json) -> Json | None:
         """Ends a call with a key and without writes. Returns the reply of the commit that has used the key, if any."""
@@ -64,7 +67,7 @@ class Call:
 class DeadlineCall(Call):
     """A call whose key has a deadline. The log decides among all of its requests, so each can be repeated."""
 
-    def commit_writes(self, request: Json) -> Json:
+    def commit_writes(self, request: Json, read_id: str | None) -> Json:
         return self.gateways.send_request("commit", request | self.encode_key(), self.deadline)
 
     def convert_failure(self, error: NotAppliedError | OutcomeUnknownError) -> Exception:

@@ -14,7 +14,7 @@ def read_records(send_read: ReadSender, keys: Sequence[Key]) -> list[Record | No
     if not keys:
         return []
     reply = send_read("read", {"keys": [encode_key(key) for key in keys]})
-    return [decode_record(record) if "value" in record else None for record in reply["records"]]
+    return [decode_record(record, key) if "value" in record else None for key, record in zip(keys, reply["records"])]
 
 
 def encode_range(prefix: Key) -> Json:

@@ -54,7 +54,8 @@ def run_attempt(
         if stored_result and call.key is None:
             raise ValueError("set_stored_result needs an idempotency_key")
         try:
-            return decode_result(call.commit_writes(transaction._encode_read_set() | writes | stored_result | options), value)
+            request = transaction._encode_read_set() | writes | stored_result | options
+            return decode_result(call.commit_writes(request, transaction._attempt.get_transaction_id()), value)
         except NotAppliedError as error:
             if error.reason not in INVALID_WRITE_REASONS:
                 raise

@@ -132,7 +132,7 @@ def decode_time(time_millis: int) -> datetime:
     return EPOCH + timedelta(milliseconds=time_millis)
 
 
-def decode_record(record: Json) -> Record:
+def decode_record(record: Json, key: Key | None = None) -> Record:
     expiry_millis = record.get("expiryTimeMillis")
     expiry_time = None if expiry_millis is None else decode_time(int(expiry_millis))
-    return Record(decode_key(record["key"]), decode_bytes(record["value"]), int(record["version"]), expiry_time)
+    return Record(key or decode_key(record["key"]), decode_bytes(record["value"]), int(record["version"]), expiry_time)

@@ -60,6 +60,12 @@ public interface SnapshotClient {
   CompletableFuture<Result<TablePage>> readTablePage(
       TransactionOptions options, @Nullable Snapshot snapshot, String table, TableCursor cursor);
 
+  /**
+   * As {@link AsyncSealstoreClient#createTransactionId}, without a round trip. {@code snapshot}
+   * must be a new one, of a read that was not stale.
+   */
+  String createTransactionId(Snapshot snapshot);
+
   /** Returns the turn of an attempt. It {@code needsPin} if that reads records that expire. */
   AsyncReservation getReservation(long reservationId, boolean needsPin);
 

@@ -31,7 +31,8 @@ interface Bodies {
       long position,
       List<StoredRecord> records,
       List<CounterValue> counters,
-      @Nullable String retryToken) {}
+      @Nullable String retryToken,
+      @Nullable String transactionId) {}
 
   record ScanRequest(
       @Required String table,
@@ -50,7 +51,8 @@ interface Bodies {
       long position,
       List<StoredRecord> records,
       @Nullable ScanRequest next,
-      @Nullable String retryToken) {}
+      @Nullable String retryToken,
+      @Nullable String transactionId) {}
 
   record TableScanRequest(
       @Required String table, @Nullable String cursor, @Nullable Options options) {}

@@ -56,7 +56,8 @@ final class ReadHandler {
                 result.snapshot().position().value(),
                 result.value().records(),
                 result.value().counters(),
-                read.createRetryToken(result.snapshot(), result.value().records())));
+                read.createRetryToken(result.snapshot(), result.value().records()),
+                read.createTransactionId(result.snapshot())));
   }
 
   CompletionStage<ScanResponse> scanPartition(ScanRequest request) {
@@ -70,7 +71,8 @@ final class ReadHandler {
               result.snapshot().position().value(),
               records,
               ScanRequests.createNextRequest(request, result.value().nextQuery()),
-              read.createRetryToken(result.snapshot(), records));
+              read.createRetryToken(result.snapshot(), records),
+              read.createTransactionId(result.snapshot()));
         });
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.ReadMode;
 import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.SnapshotClient.Result;
 import io.sealstore.client.SnapshotClient.Snapshot;
@@ -69,6 +70,13 @@ final class SnapshotRead {
     state.recordRead(
         servedSnapshot, records.stream().anyMatch(record -> record.expiryTimeMillis() != null));
     return state.formatToken();
+  }
+
+  /** Saves the commit of an attempt a request. Returns null unless this is its first read. */
+  @Nullable String createTransactionId(Snapshot servedSnapshot) {
+    return state == null || snapshot != null || options.readMode() == ReadMode.STALE
+        ? null
+        : reader.createTransactionId(servedSnapshot);
   }
 
   private static @Nullable Snapshot selectSnapshot(Options requested, @Nullable RetryState state) {

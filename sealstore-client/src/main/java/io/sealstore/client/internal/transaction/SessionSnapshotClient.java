@@ -82,6 +82,11 @@ public final class SessionSnapshotClient implements SnapshotClient {
   }
 
   @Override
+  public String createTransactionId(Snapshot snapshot) {
+    return TransactionIdRequest.createId(session, snapshot.position().value(), snapshot.logId());
+  }
+
+  @Override
   public AsyncReservation getReservation(long reservationId, boolean needsPin) {
     return new CallerReservation(session, reservationId, needsPin);
   }

@@ -26,12 +26,14 @@ final class TransactionIdRequest extends SingleRequest<String> {
 
   @Override
   protected void handleReply(ClientMessage reply) {
-    long originPosition = ((ReadReply) reply).snapshot();
     session.recordBarrier((ReadReply) reply);
+    result.complete(
+        createId(session, ((ReadReply) reply).snapshot(), session.environment.getLogId()));
+  }
+
+  static String createId(Session session, long originPosition, long logId) {
     long clientId = session.environment.getRandom().nextLong();
     var id = new TransactionId(clientId, TransactionId.SINGLE_USE_SLOT, /* sequence= */ 0);
-    result.complete(
-        PrintableIds.formatId(
-            TransactionRecord.ofCancellation(id, originPosition), session.environment.getLogId()));
+    return PrintableIds.formatId(TransactionRecord.ofCancellation(id, originPosition), logId);
   }
 }
