@@ -21,8 +21,10 @@ import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -38,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ValidUntilScenarioTest {
   enum Source {
     KEY_READ,
+    REUSE_BEFORE_READ,
     READ_OF_TWO_SHARDS,
     SCAN,
     CONFLICT_KEY
@@ -74,6 +77,30 @@ class ValidUntilScenarioTest {
     assertThat(finishAfterExpiry(purchase).retries())
         .map(Retry::cause)
         .containsExactly(Retry.Cause.CONFLICT);
+  }
+
+  @Test
+  void reusesOwnHoldWithItsStoredExpiryTime() {
+    putHold();
+    var reused = readOwnHold();
+
+    assertThat(reused).isCompleted();
+    assertThat(reused.join()).isEqualTo(readStoredExpiryTime());
+  }
+
+  /** The second copy has a later stamp, but the first one has committed. */
+  @Test
+  void readsOwnHoldAfterResubmission() {
+    hasRecord(HOLD);
+    MessageRule replies = cluster.holdMessages(CommitReply.class);
+    var hold =
+        client.commitConditionally(
+            DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE, Duration.ofMinutes(1)));
+    cluster.runFor(Duration.ofMillis(100));
+    replies.dropMessages();
+    cluster.waitForResult(hold);
+
+    assertThat(cluster.waitForResult(readOwnHold())).isEqualTo(readStoredExpiryTime());
   }
 
   @Test
@@ -197,11 +224,29 @@ class ValidUntilScenarioTest {
   private static CompletableFuture<?> readHold(AsyncTransaction transaction, Source source) {
     return switch (source) {
       case KEY_READ -> transaction.get(HOLD);
+      case REUSE_BEFORE_READ -> transaction.get(HOLD).thenCompose(_ -> transaction.get(TICKET));
       case READ_OF_TWO_SHARDS ->
           CompletableFuture.allOf(transaction.getAll(listSeats()), transaction.get(HOLD));
       case SCAN -> transaction.scan(ScanQuery.ofPartition(HOLD));
       case CONFLICT_KEY -> transaction.addConflictKeys(List.of(HOLD));
     };
+  }
+
+  /** Returns the expiry time that a first attempt sees. */
+  private CompletableFuture<Optional<Instant>> readOwnHold() {
+    var seen = new CompletableFuture<Optional<Instant>>();
+    var _ =
+        client.runTransaction(tx ->
+            tx.getRecord(HOLD).thenApply(hold -> seen.complete(hold.orElseThrow().expiryTime())));
+    return seen;
+  }
+
+  private Optional<Instant> readStoredExpiryTime() {
+    return cluster
+        .waitForResult(client.runReadOnly(view -> view.getRecord(HOLD)))
+        .value()
+        .orElseThrow()
+        .expiryTime();
   }
 
   private static List<Key> listSeats() {

@@ -157,6 +157,8 @@ public sealed interface ClientMessage extends Message {
    * @param mismatches empty, or the conditions that fail at {@code snapshot}, which includes the
    *     watermark of a read barrier
    * @param time that of {@code values}, or of the last comparison of the conditions
+   * @param expiryBaseMillis the time from which this copy's times to live count, or 0. It holds
+   *     only if the client has sent no other copy.
    */
   @WireId(6)
   record CommitReply(
@@ -166,11 +168,38 @@ public sealed interface ClientMessage extends Message {
       long snapshot,
       List<VersionedValue> values,
       List<Mismatch> mismatches,
-      ReadTime time)
+      ReadTime time,
+      @Varint long expiryBaseMillis)
       implements ClientMessage {
+    /** Creates a reply without an expiry base. */
+    public CommitReply(
+        long requestId,
+        Outcome outcome,
+        boolean isFromLog,
+        long snapshot,
+        List<VersionedValue> values,
+        List<Mismatch> mismatches,
+        ReadTime time) {
+      this(requestId, outcome, isFromLog, snapshot, values, mismatches, time, 0);
+    }
+
     /** Creates a reply without values. */
     public CommitReply(long requestId, Outcome outcome, boolean isFromLog) {
       this(requestId, outcome, isFromLog, 0, List.of(), List.of(), ReadTime.NONE);
+    }
+
+    /** Creates the reply to a record that has committed with a time to live. */
+    public static CommitReply ofExpiringWrites(
+        long requestId, Outcome outcome, long expiryBaseMillis) {
+      return new CommitReply(
+          requestId,
+          outcome,
+          /* isFromLog= */ true,
+          0,
+          List.of(),
+          List.of(),
+          ReadTime.NONE,
+          expiryBaseMillis);
     }
   }
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   static final String ENDED_DETAIL = "the transaction attempt has ended";
 
+  /** Says that no pin keeps any reused record, so each lowers {@code validUntil}. */
+  private static final ReadTime REUSE_TIME = new ReadTime(0, 0, 1, 1, false);
+
   final TransactionContext transaction;
   final WriteBuffer writes = new WriteBuffer();
   final CallQueue calls = new CallQueue();
@@ -301,6 +304,7 @@ final class Attempt {
             >= RecentPosition.MAX_ORIGIN_AGE_NANOS) {
       return null;
     }
+    lastCommit.forgetExpiredWrites(session.environment);
     List<VersionedValue> values = lastCommit.findValues(keys);
     if (values == null) {
       return null;
@@ -309,6 +313,7 @@ final class Attempt {
       hasReusedWrites = true;
 
       snapshot = position;
+      snapshotTime = REUSE_TIME;
       logId = session.environment.getLogId();
       firstReadNanos = lastCommit.getAcknowledgeNanos();
       session.counters.reusedReads.increment();

@@ -79,6 +79,7 @@ final class Commit extends Request {
   private @Nullable CommitReply abortReply;
 
   private boolean isRefreshed;
+  private long sendNanos;
 
   /** Null without an idempotency key. */
   private final @Nullable KeyedCall<?> keyedCall;
@@ -273,6 +274,10 @@ final class Commit extends Request {
             writes,
             outcome.position(),
             session.dispatcher.getRecentNanos());
+        if (!hasUnansweredCopy()) {
+          session.lastCommit.acceptExpiryBase(
+              reply.expiryBaseMillis(), session.dispatcher.getRecentNanos() - sendNanos);
+        }
       }
       // A resubmission can return the position of a much earlier copy.
       if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy()) {
@@ -384,6 +389,7 @@ final class Commit extends Request {
       conditions = bindOrigin(conditions, originPosition);
     }
     session.lastCommit.prepareCommit(id.sequence(), writes);
+    sendNanos = session.dispatcher.getRecentNanos();
     forgetUnansweredCopies();
     session.dispatcher.submitRequest(this);
   }

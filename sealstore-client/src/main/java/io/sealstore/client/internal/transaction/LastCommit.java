@@ -1,11 +1,13 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.Bytes;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.VersionedValue;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,8 +25,8 @@ final class LastCommit {
   static final int MAX_KEY_COUNT = 64;
   private static final int MAX_BYTES = 8 << 10;
 
-  /** A write is the sizes of its key and value, and then those. */
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  /** A write is the sizes of its key and value, its time to live or 0, and then key and value. */
+  private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
   private static final int DELETED = -1;
   private static final int MAX_SKIP_COUNT = 1024;
@@ -44,6 +46,11 @@ final class LastCommit {
   private long position = NO_POSITION;
 
   private long acknowledgeNanos;
+
+  /** The time from which the times to live count, or 0 if their records must not be reused. */
+  private long expiryBaseMillis;
+
+  private long minTimeToLiveMillis;
 
   /** A miss wastes an attempt, so matches are skipped for a while that doubles with each miss. */
   private int skipCountAfterMiss;
@@ -67,6 +74,7 @@ final class LastCommit {
     position = NO_POSITION;
     sizeBytes = 0;
     keyFilter = 0;
+    minTimeToLiveMillis = Long.MAX_VALUE;
     List<Mutation> mutations = writes.getMutations();
     if (mutations.size() > MAX_KEY_COUNT || writes.getSizeBytes() > MAX_BYTES) {
       return;
@@ -75,21 +83,28 @@ final class LastCommit {
     if (bytes.length < maxBytes) {
       bytes = new byte[maxBytes + maxBytes / 2];
     }
-    ByteBuffer output = ByteBuffer.wrap(bytes);
     for (int index = 0; index < mutations.size(); index++) {
       Mutation mutation = mutations.get(index);
-      // Only the gateway knows when the record expires, which a read returns.
-      if (!mutation.hasExpiry()) {
-        keyFilter |= 1L << mutation.key().getHash();
-        byte[] key = mutation.key().getEncoded();
-        output
-            .putInt(key.length)
-            .putInt(mutation.isDelete() ? DELETED : mutation.value().length)
-            .put(key)
-            .put(mutation.value());
+      // An absolute expiry time may have passed long ago, which only a gateway can tell.
+      if (mutation.kind() != Mutation.Kind.PUT_WITH_EXPIRY_TIME) {
+        appendWrite(mutation);
       }
     }
-    sizeBytes = output.position();
+  }
+
+  private void appendWrite(Mutation mutation) {
+    byte[] key = mutation.key().getEncoded();
+    byte[] value = mutation.value();
+    Bytes.putInt(bytes, sizeBytes, key.length);
+    Bytes.putInt(bytes, sizeBytes + Integer.BYTES, mutation.isDelete() ? DELETED : value.length);
+    Bytes.putLong(bytes, sizeBytes + 2 * Integer.BYTES, mutation.millis());
+    System.arraycopy(key, 0, bytes, sizeBytes + HEADER_BYTES, key.length);
+    System.arraycopy(value, 0, bytes, sizeBytes + HEADER_BYTES + key.length, value.length);
+    sizeBytes += HEADER_BYTES + key.length + value.length;
+    keyFilter |= 1L << mutation.key().getHash();
+    if (mutation.hasExpiry()) {
+      minTimeToLiveMillis = Math.min(minTimeToLiveMillis, mutation.millis());
+    }
   }
 
   void forgetCommit() {
@@ -103,6 +118,23 @@ final class LastCommit {
     }
     position = commitPosition;
     acknowledgeNanos = nowNanos;
+    expiryBaseMillis = 0;
+  }
+
+  /**
+   * Makes the writes with a time to live reusable, unless one may have expired in the {@code
+   * latencyNanos} of their commit. So no reused record is overdue (rule 13).
+   */
+  void acceptExpiryBase(long baseMillis, long latencyNanos) {
+    expiryBaseMillis = NANOSECONDS.toMillis(latencyNanos) < minTimeToLiveMillis ? baseMillis : 0;
+  }
+
+  /** A suspension of the host can stop its monotonic clock, so the wall clock must agree. */
+  void forgetExpiredWrites(Environment environment) {
+    if (expiryBaseMillis != 0
+        && environment.getWallClockMillis() - expiryBaseMillis >= minTimeToLiveMillis) {
+      expiryBaseMillis = 0;
+    }
   }
 
   boolean mayContain(Key key) {
@@ -137,16 +169,20 @@ final class LastCommit {
   }
 
   private @Nullable VersionedValue findValue(byte[] key) {
-    ByteBuffer input = ByteBuffer.wrap(bytes);
     for (int offset = 0; offset < sizeBytes; ) {
-      int valueSize = input.getInt(offset + Integer.BYTES);
+      int valueSize = Bytes.getInt(bytes, offset + Integer.BYTES);
+      long timeToLiveMillis = Bytes.getLong(bytes, offset + 2 * Integer.BYTES);
       int keyOffset = offset + HEADER_BYTES;
-      int valueOffset = keyOffset + input.getInt(offset);
+      int valueOffset = keyOffset + Bytes.getInt(bytes, offset);
       offset = valueOffset + Math.max(valueSize, 0);
-      if (Arrays.equals(bytes, keyOffset, valueOffset, key, 0, key.length)) {
+      if (Arrays.equals(bytes, keyOffset, valueOffset, key, 0, key.length)
+          && (timeToLiveMillis == 0 || expiryBaseMillis != 0)) {
+        long expiryMillis =
+            timeToLiveMillis == 0 ? Mutation.NO_EXPIRY : expiryBaseMillis + timeToLiveMillis;
         return valueSize == DELETED
             ? VersionedValue.ABSENT
-            : new VersionedValue(position, Arrays.copyOfRange(bytes, valueOffset, offset));
+            : new VersionedValue(
+                position, Arrays.copyOfRange(bytes, valueOffset, offset), expiryMillis);
       }
     }
     return null;

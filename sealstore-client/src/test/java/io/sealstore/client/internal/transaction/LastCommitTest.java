@@ -54,13 +54,18 @@ class LastCommitTest {
   }
 
   @Test
-  void omitsRecordThatExpires() {
+  void returnsExpiringRecordOnlyWithTimelyExpiryBase() {
     var writes = new WriteBuffer();
     writes.put(FIRST_KEY, new byte[1], Duration.ofMinutes(1));
 
     lastCommit.replaceCommit(1, writes, 1, 0);
-
     assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
+
+    lastCommit.acceptExpiryBase(5000, Duration.ofMinutes(1).toNanos());
+    assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
+
+    lastCommit.acceptExpiryBase(5000, Duration.ofSeconds(59).toNanos());
+    assertThat(lastCommit.findValues(List.of(FIRST_KEY)).get(0).expiryMillis()).isEqualTo(65_000);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.sealstore.log.client.Append;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
@@ -59,7 +60,9 @@ public final class CommitBatcher {
 
   /** Receives the outcome of a record, unless the batcher answers the record's call itself. */
   interface OutcomeHandler {
-    void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog);
+    /** {@code expiryBaseMillis} is as in {@link CommitReply}. */
+    void handleOutcome(
+        Submission submission, Outcome outcome, boolean isFromLog, long expiryBaseMillis);
   }
 
   /** The parts that hold a commit's mutations, and how often they have been uploaded. */
@@ -170,8 +173,14 @@ public final class CommitBatcher {
             request.isResubmission(),
             request.priority(),
             request.contention()),
-        (submission, outcome, isFromLog) ->
-            conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog));
+        (submission, outcome, isFromLog, expiryBaseMillis) -> {
+          if (expiryBaseMillis != 0) {
+            call.sendReply(
+                CommitReply.ofExpiringWrites(call.requestId(), outcome, expiryBaseMillis));
+          } else {
+            conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog);
+          }
+        });
   }
 
   /**
@@ -203,7 +212,7 @@ public final class CommitBatcher {
             /* isRefreshed= */ true,
             Priority.NORMAL,
             Contention.NONE),
-        (_, outcome, isFromLog) -> call.sendOutcome(outcome, isFromLog));
+        (_, outcome, isFromLog, _) -> call.sendOutcome(outcome, isFromLog));
   }
 
   /**
@@ -397,12 +406,14 @@ public final class CommitBatcher {
       appender.completeAppend(batch);
       lastProgressNanos = environment.getNanoTime();
       for (int index = 0; index < batch.commits.size(); index++) {
-        answerCommit(batch.commits.get(index), batch.outcomes.get(index), true);
+        answerCommit(
+            batch.commits.get(index), batch.outcomes.get(index), true, batch.expiryBaseMillis);
       }
     }
   }
 
-  private void answerCommit(Commit commit, Outcome outcome, boolean isFromLog) {
+  private void answerCommit(
+      Commit commit, Outcome outcome, boolean isFromLog, long expiryBaseMillis) {
     unansweredCount--;
     commit.cohort().finishRequest(isFromLog);
     Split split = commit.split();
@@ -415,7 +426,15 @@ public final class CommitBatcher {
       if (isFromLog) {
         verdictListener.accept(commit.submission());
       }
-      commit.handler().handleOutcome(commit.submission(), outcome, isFromLog);
+      // The verdict of a resubmission can be that of a copy with another stamp.
+      boolean hasExpiryBase =
+          outcome.verdict() == Verdict.COMMITTED
+              && commit.submission().transaction().hasTimeToLive()
+              && !commit.submission().isResubmission();
+      commit
+          .handler()
+          .handleOutcome(
+              commit.submission(), outcome, isFromLog, hasExpiryBase ? expiryBaseMillis : 0);
     }
   }
 
@@ -434,6 +453,7 @@ public final class CommitBatcher {
     private final @Nullable Split split;
     private List<Commit> commits;
     private List<Outcome> outcomes = List.of();
+    private long expiryBaseMillis;
 
     Batch(List<Commit> commits, int sizeBytes) {
       this.commits = commits;
@@ -467,6 +487,7 @@ public final class CommitBatcher {
         transactions.add(commit.submission().transaction());
       }
       BatchStamp stamp = clock.createStamp();
+      expiryBaseMillis = stamp.expiryBaseMillis();
       long incarnation = environment.getSelf().incarnation();
       return split == null
           ? BatchEntry.encodeEntry(incarnation, batchId, stamp, transactions)
@@ -494,7 +515,7 @@ public final class CommitBatcher {
         } else {
           filteredCount.increment();
           lastProgressNanos = environment.getNanoTime();
-          answerCommit(commit, refusal, false);
+          answerCommit(commit, refusal, false, /* expiryBaseMillis= */ 0);
         }
       }
       commits = passedCommits;

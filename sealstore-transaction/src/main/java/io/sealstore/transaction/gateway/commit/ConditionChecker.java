@@ -217,7 +217,10 @@ public final class ConditionChecker {
     }
 
     private void appendSubmission(Submission submission) {
-      batcher.addCommit(call, submission, this::handleOutcome);
+      batcher.addCommit(
+          call,
+          submission,
+          (sent, outcome, isFromLog, _) -> handleOutcome(sent, outcome, isFromLog));
     }
 
     /** An earlier copy may have caused the mismatch by committing, so only the log may answer. */
@@ -226,7 +229,7 @@ public final class ConditionChecker {
       batcher.addCommit(
           call,
           createSubmission(TransactionRecord.ofCancellation(writes.id(), writes.originPosition())),
-          (_, outcome, isFromLog) -> {
+          (_, outcome, isFromLog, _) -> {
             if (outcome.verdict() == Verdict.CANCELLED || outcome.verdict() == Verdict.CONFLICT) {
               sendMismatches(comparison, outcome, isFromLog);
             } else {
