@@ -2,6 +2,7 @@ package io.sealstore.log.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.Key;
 import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadBarrier {
   private static final int MAX_ROUND_COUNT = 4;
+
+  /** Bounds the work of the sequencer for one request. Further callers get no bound. */
+  private static final int MAX_ROUND_KEY_COUNT = 8192;
 
   /** After this time without a result, every replica is asked instead of only f+1. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
@@ -50,21 +55,44 @@ public final class ReadBarrier {
 
   private static final int ALL_REPLICAS = -1;
 
+  /** Waits for a barrier, and gets exactly one of its two results. */
+  public interface Caller {
+    /** Returns the keys whose last write {@link #handleBarrier} should bound. */
+    default List<Key> getKeys() {
+      return List.of();
+    }
+
+    /** A round has started with the keys. This repeats if that round is abandoned. */
+    default void handleKeysSent() {}
+
+    /** No key was written after {@code lastWriteOffset} and through the released {@code offset}. */
+    void handleBarrier(long offset, long lastWriteOffset);
+
+    void handleTimeout();
+  }
+
   /** One caller. It refers to nothing once it is answered, timed out or cancelled. */
   public static final class Waiter {
     private final long timerCount;
-    private @Nullable LongConsumer callback;
-    private @Nullable Runnable onTimeout;
+    private @Nullable Caller caller;
 
-    private Waiter(long timerCount, LongConsumer callback, Runnable onTimeout) {
+    // The range of the caller's keys in the request of its round.
+    private int keyStart;
+    private int keyEnd;
+
+    private Waiter(long timerCount, Caller caller) {
       this.timerCount = timerCount;
-      this.callback = callback;
-      this.onTimeout = onTimeout;
+      this.caller = caller;
     }
 
     public void cancel() {
-      callback = null;
-      onTimeout = null;
+      caller = null;
+    }
+
+    private @Nullable Caller takeCaller() {
+      Caller taken = caller;
+      caller = null;
+      return taken;
     }
   }
 
@@ -78,8 +106,10 @@ public final class ReadBarrier {
     final int stripeIndex;
     final List<Waiter> waiters;
     final ClockReadings clocks;
+    long[] keyHashes = {};
     long resendNanos;
     long watermark;
+    byte[] unwrittenCounts = {};
     boolean hasClockTimer;
     boolean hasClockTimedOut;
 
@@ -97,6 +127,29 @@ public final class ReadBarrier {
       this.startOffset = startOffset;
       this.waiters = waiters;
       this.resendNanos = startNanos + HEDGE_DELAY_NANOS;
+    }
+
+    void collectKeys() {
+      var hashes = new LongArrayList();
+      for (Waiter waiter : waiters) {
+        waiter.keyStart = hashes.size();
+        if (waiter.caller != null && hashes.size() < MAX_ROUND_KEY_COUNT) {
+          for (Key key : waiter.caller.getKeys()) {
+            hashes.addLong(key.getHash());
+          }
+        }
+        waiter.keyEnd = hashes.size();
+      }
+      keyHashes = hashes.toLongArray();
+    }
+
+    /** {@code waiter} is one of this round. */
+    long computeLastWriteOffset(Waiter waiter) {
+      int unwrittenCount = waiter.keyStart == waiter.keyEnd ? 0 : Integer.MAX_VALUE;
+      for (int index = waiter.keyStart; index < waiter.keyEnd; index++) {
+        unwrittenCount = Math.min(unwrittenCount, unwrittenCounts[index]);
+      }
+      return watermark - 1 - unwrittenCount;
     }
   }
 
@@ -153,7 +206,22 @@ public final class ReadBarrier {
 
   /** Passes the last released offset to {@code callback}, or else runs {@code onTimeout}. */
   public Waiter requestBarrier(LongConsumer callback, Runnable onTimeout) {
-    var waiter = new Waiter(timerCount, callback, onTimeout);
+    return addCaller(
+        new Caller() {
+          @Override
+          public void handleBarrier(long offset, long lastWriteOffset) {
+            callback.accept(offset);
+          }
+
+          @Override
+          public void handleTimeout() {
+            onTimeout.run();
+          }
+        });
+  }
+
+  public Waiter addCaller(Caller caller) {
+    var waiter = new Waiter(timerCount, caller);
     nextWaiters.add(waiter);
     timeoutTimer.arm(TIMER_INTERVAL_NANOS);
     return waiter;
@@ -180,10 +248,9 @@ public final class ReadBarrier {
       timeoutTimer.arm(TIMER_INTERVAL_NANOS);
     }
     for (Waiter waiter : removed) {
-      Runnable onTimeout = waiter.onTimeout;
-      waiter.cancel();
-      if (onTimeout != null) {
-        onTimeout.run();
+      Caller caller = waiter.takeCaller();
+      if (caller != null) {
+        caller.handleTimeout();
       }
     }
   }
@@ -207,8 +274,14 @@ public final class ReadBarrier {
       nextWaiters = new ArrayList<>();
       rounds.addLast(round);
       roundCount.increment();
+      round.collectKeys();
       sendRequests(round, preferredReplicaMask);
       resendTimer.arm(HEDGE_DELAY_NANOS);
+      for (Waiter waiter : round.waiters) {
+        if (waiter.caller != null && waiter.keyStart < waiter.keyEnd) {
+          waiter.caller.handleKeysSent();
+        }
+      }
     }
   }
 
@@ -228,7 +301,7 @@ public final class ReadBarrier {
     Layout layout = context.layouts().getLayout();
     environment
         .getPeer(layout.sequencer().nodeId())
-        .send(new WatermarkRequest(layout.epoch(), round.requestId));
+        .send(new WatermarkRequest(layout.epoch(), round.requestId, round.keyHashes));
     sendConfirmRequests(round, replicaMask);
   }
 
@@ -304,6 +377,7 @@ public final class ReadBarrier {
     if (round != null) {
       slots.recordRoundTrip(environment.getNanoTime() - round.startNanos);
       round.watermark = reply.watermark();
+      round.unwrittenCounts = reply.unwrittenCounts();
       finishIfConfirmed(round);
     }
   }
@@ -398,11 +472,14 @@ public final class ReadBarrier {
         stripeChangeCount.increment();
       }
       while (rounds.contains(round)) {
-        for (Waiter waiter : rounds.removeFirst().waiters) {
-          LongConsumer callback = waiter.callback;
-          waiter.cancel();
-          if (callback != null) {
-            callback.accept(round.watermark - 1);
+        Round finished = rounds.removeFirst();
+        for (Waiter waiter : finished.waiters) {
+          Caller caller = waiter.takeCaller();
+          if (caller != null) {
+            // The sequencer's answer has the keys of its own round only.
+            long offset = round.watermark - 1;
+            caller.handleBarrier(
+                offset, finished.equals(round) ? round.computeLastWriteOffset(waiter) : offset);
           }
         }
       }

@@ -9,7 +9,6 @@ import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
 import io.sealstore.protocol.message.LogMessage.Trim;
-import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.AppendTiming;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -23,7 +22,7 @@ import java.util.Map;
 final class ActiveSequencer {
   private final NodeContext context;
   private final Layout layout;
-  private final GrantFilter filter;
+  private final WriteBounds writeBounds;
   private final GrantWindow window;
   private final HoleFiller holeFiller;
   private final ReleasePublisher publisher;
@@ -35,7 +34,7 @@ final class ActiveSequencer {
   ActiveSequencer(NodeContext context, Layout layout, GrantFilter filter) {
     this.context = context;
     this.layout = layout;
-    this.filter = filter;
+    this.writeBounds = new WriteBounds(filter, layout.startOffset());
     this.window = new GrantWindow(layout.startOffset(), context.environment().getTracer());
     this.holeFiller = new HoleFiller(context.environment(), layout, window, filter);
     this.publisher = new ReleasePublisher(layout);
@@ -45,7 +44,7 @@ final class ActiveSequencer {
             layout,
             window,
             holeFiller,
-            filter,
+            writeBounds,
             replies,
             context.staging().intervalNanos());
     this.grantCount =
@@ -66,7 +65,7 @@ final class ActiveSequencer {
       return; // The grantee asks again after a timeout.
     }
     GrantFilter.Decision decision =
-        filter.filterUnlessEmpty(window.getNextOffset(), request.filterInput());
+        writeBounds.filterRequest(window.getNextOffset(), request.filterInput());
     long offset = Grant.NO_OFFSET;
     if (decision.needsOffset()) {
       offset =
@@ -131,7 +130,7 @@ final class ActiveSequencer {
   }
 
   void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
-    replies.addReply(sender, () -> new Watermark(request.requestId(), window.getWatermark()));
+    replies.addReply(sender, () -> writeBounds.createReply(request));
   }
 
   void handleSubscribeReleases(Peer sender, SubscribeReleases request) {
@@ -165,6 +164,7 @@ final class ActiveSequencer {
       window.advanceWatermark();
     }
     publisher.publishUpTo(window.getWatermark());
+    writeBounds.advanceWatermark(window.getWatermark());
   }
 
   private void reportProgress() {

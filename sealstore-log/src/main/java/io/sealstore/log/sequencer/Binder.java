@@ -40,7 +40,7 @@ final class Binder {
   private final Layout layout;
   private final GrantWindow window;
   private final HoleFiller holeFiller;
-  private final GrantFilter filter;
+  private final WriteBounds filter;
   private final Pacer pacer;
   private final RoundReplies replies;
 
@@ -64,7 +64,7 @@ final class Binder {
       Layout layout,
       GrantWindow window,
       HoleFiller holeFiller,
-      GrantFilter filter,
+      WriteBounds filter,
       RoundReplies replies,
       long intervalNanos) {
     this.environment = environment;
@@ -179,7 +179,7 @@ final class Binder {
                 <= Position.MAX_RECORDS_PER_ENTRY)) {
       QueuedRequest queued = queue.remove();
       GrantRequest batch = queued.request().batch();
-      GrantFilter.Decision decision = filter.filterUnlessEmpty(offset, batch.filterInput());
+      GrantFilter.Decision decision = filter.filterRequest(offset, batch.filterInput());
       if (decision.needsOffset()) {
         checkInvariant(
             queued.request().stripeIndex() == getStripeIndex(offset),

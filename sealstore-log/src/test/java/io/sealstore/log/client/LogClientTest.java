@@ -169,7 +169,7 @@ class LogClientTest {
     long requestId = sequencer.takeMessages(WatermarkRequest.class).getLast().requestId();
     barrier.requestBarrier(offset -> events.add("second " + offset), () -> events.add("timeout"));
 
-    sequencer.sendMessage(client, new Watermark(requestId, 8));
+    sequencer.sendMessage(client, new Watermark(requestId, 8, new byte[0]));
     for (Member member : List.of(createMember("s1"), createMember("s1"), new Member("s2", 2))) {
       replica.sendMessage(client, new Confirm(requestId, member, 0));
     }

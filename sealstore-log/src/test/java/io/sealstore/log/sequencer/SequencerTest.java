@@ -45,7 +45,7 @@ class SequencerTest {
             new GrantFilter() {
               @Override
               public Decision filterRequest(long offset, byte[] input) {
-                return new Decision(false, input);
+                return new Decision(false, input, new long[0]);
               }
 
               @Override
@@ -165,8 +165,12 @@ class SequencerTest {
     replica.sendMessage(sequencer, new BindRequest(batch, 0, 10, false));
     Peer peer = gateway.context.environment().getPeer("sequencer");
     peer.send(new BindRequest(new GrantRequest(1, 2, 2, 0, new byte[0]), 0, 10, false));
-    peer.send(new WatermarkRequest(1, 3));
-    replica.context.environment().getPeer("sequencer").send(new WatermarkRequest(1, 4));
+    peer.send(new WatermarkRequest(1, 3, new long[0]));
+    replica
+        .context
+        .environment()
+        .getPeer("sequencer")
+        .send(new WatermarkRequest(1, 4, new long[0]));
 
     network.advanceTime(1);
     assertThat(replica.takeMessages(Watermark.class)).hasSize(1);

@@ -68,13 +68,19 @@ public sealed interface LogMessage extends Message {
   record Release(long epoch, long fromOffset, long toOffset, long[] noOpOffsets, long trimOffset)
       implements LogMessage {}
 
-  /** The sequencer's half of a read barrier (rule 7). */
+  /** The sequencer's half of a read barrier (rule 7), with the keys that are read beside it. */
   @WireId(78)
-  record WatermarkRequest(long epoch, long requestId) implements LogMessage {}
+  record WatermarkRequest(long epoch, long requestId, long[] keyHashes) implements LogMessage {}
 
-  /** {@code watermark} is the lowest unreleased offset. */
+  /**
+   * The answer to a {@link WatermarkRequest}.
+   *
+   * @param watermark the lowest unreleased offset
+   * @param unwrittenCounts for each key, a number of offsets just below the watermark that do not
+   *     write it
+   */
   @WireId(79)
-  record Watermark(long requestId, long watermark) implements LogMessage {}
+  record Watermark(long requestId, long watermark, byte[] unwrittenCounts) implements LogMessage {}
 
   /** A stripe's half of a read barrier. Only a named, unsealed replica answers. */
   @WireId(80)

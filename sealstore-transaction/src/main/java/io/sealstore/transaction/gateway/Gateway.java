@@ -40,11 +40,11 @@ import io.sealstore.transaction.gateway.commit.ReservationRelay;
 import io.sealstore.transaction.gateway.feed.ChangeFeedService;
 import io.sealstore.transaction.gateway.read.BarrierClock;
 import io.sealstore.transaction.gateway.read.LogTicker;
+import io.sealstore.transaction.gateway.read.ReadContext;
 import io.sealstore.transaction.gateway.read.ReadRouter;
 import io.sealstore.transaction.gateway.read.ReaderCalls;
 import io.sealstore.transaction.gateway.read.ReaderPool;
 import io.sealstore.transaction.gateway.read.RemoteReader;
-import io.sealstore.transaction.gateway.read.SnapshotResolver;
 import io.sealstore.transaction.gateway.request.KeyCloser;
 import io.sealstore.transaction.gateway.request.RequestContext;
 import java.util.List;
@@ -95,7 +95,7 @@ public final class Gateway {
     this.clock = new BarrierClock(environment, barrier, readers);
     var ticker = new LogTicker(context, clock, readers, diskPressure);
     this.router =
-        new ReadRouter(readers, calls, new SnapshotResolver(barrier, clock, ticker), environment);
+        new ReadRouter(new ReadContext(environment, barrier, clock, ticker, readers, calls));
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher =
         new CommitBatcher(context, settings, readers, router, barrier, clock, diskPressure, slots);

@@ -28,6 +28,7 @@ public final class ConflictFilter implements GrantFilter {
   private static final int HOLE_TABLE_SIZE = 4096;
 
   private final FilterFormat input = new FilterFormat();
+  private final PassedWrites passedWrites = new PassedWrites();
   private final ConflictTable writes;
 
   /**
@@ -78,7 +79,7 @@ public final class ConflictFilter implements GrantFilter {
       section = input.decodeInput(encodedInput);
     } catch (MalformedDataException e) {
       malformedInputCounter.increment();
-      return new Decision(true, FilterFormat.encodeOutput(List.of()));
+      return new Decision(true, FilterFormat.encodeOutput(List.of()), /* writeHashes= */ null);
     }
     writes.searchSection(section);
     if (offset != lastOffset
@@ -93,12 +94,14 @@ public final class ConflictFilter implements GrantFilter {
         refusals.add(new Refusal(index, refusal));
       } else {
         nextIndex++;
+        passedWrites.addRecord(section, section.getRecord(index));
       }
     }
     // A tick has no record.
     return new Decision(
         refusals.isEmpty() || refusals.size() < section.getRecordCount(),
-        FilterFormat.encodeOutput(refusals));
+        FilterFormat.encodeOutput(refusals),
+        passedWrites.takeHashes());
   }
 
   @Override

@@ -104,7 +104,8 @@ class GatewayTest {
         WatermarkRequest.class,
         (sender, request) -> {
           if (answersBarriers) {
-            sender.send(new Watermark(request.requestId(), OFFSET));
+            sender.send(
+                new Watermark(request.requestId(), OFFSET, new byte[request.keyHashes().length]));
           }
         });
     log.addMessageHandler(GrantRequest.class, (_, request) -> grantRequests.add(request));

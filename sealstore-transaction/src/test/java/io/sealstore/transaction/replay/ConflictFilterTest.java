@@ -101,6 +101,24 @@ class ConflictFilterTest {
     assertThat(submitRecord(createUpdate(2, 1, SEAT))).isNull();
   }
 
+  /** The resubmission commits if the write that it conflicts with is aborted or lost. */
+  @Test
+  void reportsWritesOfConflictingResubmissionButNotOfRefusedRecord() {
+    submitRecord(createUpdate(1, 0, SEAT));
+
+    assertThat(listWriteHashes(createUpdate(2, 0, SEAT), /* isResubmission= */ false)).isEmpty();
+    assertThat(listWriteHashes(createUpdate(2, 0, SEAT), /* isResubmission= */ true))
+        .contains(SEAT.getHash());
+  }
+
+  @Test
+  void reportsUnknownWritesForRestoreFence() {
+    var update = new CounterUpdate(RestoreFence.COUNTER_KEY, -100, -100);
+
+    assertThat(listWriteHashes(createCounterRecord(1, update), /* isResubmission= */ false))
+        .isNull();
+  }
+
   @Test
   void ignoresWritesOfHole() {
     submitRecord(createUpdate(1, 0, SEAT));
@@ -124,6 +142,7 @@ class ConflictFilterTest {
     Decision decision = filter.filterRequest(1, new byte[] {1, 5, 0});
 
     assertThat(decision.needsOffset()).isTrue();
+    assertThat(decision.writeHashes()).isNull();
     assertThat(network.getMetric("sequencer", "filter_malformed_inputs_total")).isEqualTo(1);
   }
 
@@ -216,6 +235,13 @@ class ConflictFilterTest {
         .getPeer("sequencer")
         .send(new RelayedReserve(new ReserveRequest(1, Priority.NORMAL, 1, claim, 1000, 1000)));
     network.runUntil(() -> !decisions.isEmpty());
+  }
+
+  private long[] listWriteHashes(TransactionRecord record, boolean isResubmission) {
+    var submission = new Submission(record, isResubmission, Priority.NORMAL, Contention.NONE);
+    return filter
+        .filterRequest(lastOffset + 1, FilterFormat.encodeInput(List.of(submission)))
+        .writeHashes();
   }
 
   private Outcome submitRecord(TransactionRecord record) {

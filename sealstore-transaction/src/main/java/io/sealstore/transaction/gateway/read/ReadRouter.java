@@ -2,24 +2,17 @@ package io.sealstore.transaction.gateway.read;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
-import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
-import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
-import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
-import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
-import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.ShardRefresh;
-import io.sealstore.protocol.message.ReaderMessage.ShardScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardTableScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadTime;
@@ -29,8 +22,8 @@ import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 
 /** Resolves the snapshot of a request, then sends it to the readers of its shards. */
 public final class ReadRouter {
@@ -46,17 +39,16 @@ public final class ReadRouter {
   /** A validation is one step of its reader, so a larger one runs as a refresh, in pages. */
   private static final int MAX_VALIDATED_READ_COUNT = 2048;
 
+  private final ReadContext context;
   private final ReaderPool readers;
   private final ReaderCalls calls;
-  private final SnapshotResolver resolver;
   private final Environment environment;
 
-  public ReadRouter(
-      ReaderPool readers, ReaderCalls calls, SnapshotResolver resolver, Environment environment) {
-    this.readers = readers;
-    this.calls = calls;
-    this.resolver = resolver;
-    this.environment = environment;
+  public ReadRouter(ReadContext context) {
+    this.context = context;
+    this.readers = context.readers();
+    this.calls = context.calls();
+    this.environment = context.environment();
   }
 
   /** Passes a {@link ReadReply} or a {@link Refusal} to {@code onReply}. */
@@ -65,24 +57,7 @@ public final class ReadRouter {
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
-    long id = environment.createRequestId();
-    environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
-    resolver.runRead(
-        selector,
-        onReply,
-        (resolved, onRead) -> {
-          environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
-          int shard = findCommonShard(keys, key -> key);
-          if (shard >= 0) {
-            readShard(shard, options, resolved, keys, onRead);
-          } else {
-            selectCommonSnapshot(
-                options,
-                resolved,
-                onRead,
-                snapshot -> splitRead(options, resolved.toExact(snapshot), keys, onRead));
-          }
-        });
+    new KeyRead(context, options, selector, keys, onReply).startRead();
   }
 
   /** Passes a {@link CompareReply} or a {@link Refusal} to {@code onReply}. */
@@ -91,52 +66,18 @@ public final class ReadRouter {
       SnapshotSelector selector,
       List<Condition> conditions,
       Consumer<ClientMessage> onReply) {
-    long id = environment.createRequestId();
-    environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
-    resolver.runRead(
-        selector,
-        onReply,
-        (resolved, onRead) -> {
-          environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
-          int shard = findCommonShard(conditions, Condition::key);
-          if (shard >= 0) {
-            compareShard(shard, options, resolved, conditions, onRead);
-          } else {
-            selectCommonSnapshot(
-                options,
-                resolved,
-                onRead,
-                snapshot ->
-                    splitComparison(options, resolved.toExact(snapshot), conditions, onRead));
-          }
-        });
+    new ComparisonRead(context, options, selector, conditions, onReply).startRead();
   }
 
   public void routeScan(long sessionId, ScanRequest scan, Consumer<ClientMessage> onReply) {
-    resolver.runRead(
-        scan.selector(),
-        onReply,
-        (selector, onRead) -> {
-          long id = environment.createRequestId();
-          var request =
-              new ScanRequest(
-                  id,
-                  scan.priority(),
-                  selector,
-                  scan.partition(),
-                  scan.range(),
-                  scan.limit(),
-                  scan.isReverse());
-          calls.startCall(
-              getShard(scan.partition()), id, new ShardScan(sessionId, request), onRead);
-        });
+    new PartitionScan(context, sessionId, scan, onReply).startRead();
   }
 
   /** Later pages must use the first one's snapshot, so any tick precedes that. */
   public void routeTableScan(
       long sessionId, TableScanRequest scan, Consumer<ClientMessage> onReply) {
     if (scan.selector().mode() == Mode.FRESH) {
-      resolver.awaitFreshSnapshot(
+      awaitFreshSnapshot(
           scan.selector().passedMillis(),
           readers::getDueMillisAt,
           onReply,
@@ -180,7 +121,7 @@ public final class ReadRouter {
         validity.pinId() == Validity.NO_PIN && validity.validUntilMillis() != Validity.NEVER
             ? ReadTime.computeFirstOverdueTime(validity.validUntilMillis())
             : 0;
-    resolver.awaitFreshSnapshot(
+    awaitFreshSnapshot(
         callMillis,
         _ -> validity.pinId() == Validity.NO_PIN ? validity.validUntilMillis() : 0,
         onReply,
@@ -236,97 +177,40 @@ public final class ReadRouter {
         requestId, validation.priority(), validation.snapshot(), validation.reads());
   }
 
-  /** All shards must read one snapshot (rule 8), so the gateway fixes it before it splits. */
-  private void selectCommonSnapshot(
-      ReadOptions options,
-      SnapshotSelector selector,
+  /**
+   * Passes {@code action} a snapshot after a barrier, and after a tick if the time that {@code
+   * dueMillis} returns for the barrier's snapshot is overdue at {@code callMillis}, or at the
+   * barrier's time if that is 0.
+   */
+  private void awaitFreshSnapshot(
+      long callMillis,
+      LongUnaryOperator dueMillis,
       Consumer<ClientMessage> onRefusal,
       LongConsumer action) {
-    long snapshot =
-        selector.mode() == Mode.EXACT
-            ? selector.position()
-            : Math.max(
-                readers.getNewestSnapshot(),
-                Position.getSnapshotAt(Position.getOffset(selector.position())));
-    if (selector.mode() == Mode.EXACT || selector.preferredPosition() <= snapshot) {
-      action.accept(snapshot);
-      return;
-    }
-    // The preferred position may never be released. A reader waits for it for a bounded time.
-    readShard(
-        readers.chooseAnyShard(),
-        options,
-        selector,
-        List.of(),
-        reply -> {
-          if (reply instanceof ReadReply read) {
-            action.accept(read.snapshot());
-          } else {
-            onRefusal.accept(reply);
-          }
-        });
-  }
-
-  private void splitRead(
-      ReadOptions options,
-      SnapshotSelector selector,
-      List<Key> keys,
-      Consumer<ClientMessage> onReply) {
-    new MultiShardRead(keys, this::getShard, onReply)
-        .startReads(
-            (shard, shardKeys, onPart) -> readShard(shard, options, selector, shardKeys, onPart));
-  }
-
-  private void splitComparison(
-      ReadOptions options,
-      SnapshotSelector selector,
-      List<Condition> conditions,
-      Consumer<ClientMessage> onReply) {
-    new MultiShardComparison(conditions, this::getShard, onReply)
-        .startComparisons((shard, shardConditions, onPart) ->
-            compareShard(shard, options, selector, shardConditions, onPart));
-  }
-
-  private void compareShard(
-      int shard,
-      ReadOptions options,
-      SnapshotSelector selector,
-      List<Condition> conditions,
-      Consumer<ClientMessage> onReply) {
-    var request = new CompareQuery(environment.createRequestId(), selector, conditions);
-    calls.startCall(
-        shard, request.requestId(), new ShardCompare(options.sessionId(), request), onReply);
-  }
-
-  private void readShard(
-      int shard,
-      ReadOptions options,
-      SnapshotSelector selector,
-      List<Key> keys,
-      Consumer<ClientMessage> onReply) {
-    long id = environment.createRequestId();
-    calls.startCall(
-        shard,
-        id,
-        new ShardRead(options.sessionId(), new ReadRequest(id, options.priority(), selector, keys)),
-        onReply);
-  }
-
-  /** Returns the shard of the keys of all {@code items}, or -1 if they span several. */
-  private <T> int findCommonShard(List<T> items, Function<T, Key> keyGetter) {
-    if (items.isEmpty()) {
-      return readers.chooseAnyShard();
-    }
-    int shard = getShard(keyGetter.apply(items.getFirst()));
-    for (int index = 1; index < items.size(); index++) {
-      if (getShard(keyGetter.apply(items.get(index))) != shard) {
-        return -1;
-      }
-    }
-    return shard;
-  }
-
-  private int getShard(Key key) {
-    return readers.getShard(BucketRange.getBucket(key.getPartitionHash()));
+    context
+        .barrier()
+        .requestBarrier(
+            offset -> {
+              long snapshot = Position.getSnapshotAt(offset);
+              long passedMillis = context.limitToRound(callMillis);
+              long overdueMillis = ReadTime.computeOverdueMillis(passedMillis);
+              if (dueMillis.applyAsLong(snapshot) > overdueMillis) {
+                action.accept(snapshot);
+                return;
+              }
+              context
+                  .ticker()
+                  .advanceLogTime(
+                      overdueMillis,
+                      tickSnapshot -> action.accept(Math.max(snapshot, tickSnapshot)),
+                      refusal -> {
+                        if (refusal.reason() == Refusal.Reason.DISK_FULL) {
+                          action.accept(snapshot);
+                        } else {
+                          onRefusal.accept(refusal.withPassedMillis(passedMillis));
+                        }
+                      });
+            },
+            () -> onRefusal.accept(BARRIER_TIMEOUT));
   }
 }

@@ -1,0 +1,141 @@
+package io.sealstore.transaction.gateway.read;
+
+import io.sealstore.Position;
+import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
+import io.sealstore.protocol.transaction.ReadTime;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import java.util.function.Consumer;
+
+/**
+ * One read at a snapshot that follows its barrier (rule 7), and in which it meets no overdue record
+ * (rule 13). If the disks refuse the tick, it returns that record, because a delayed commit may
+ * still depend on it.
+ */
+abstract class SnapshotRead implements ReadBarrier.Caller, Consumer<ClientMessage> {
+  private static final Refusal EXPIRED =
+      new Refusal(0, Refusal.Reason.SNAPSHOT_TOO_OLD, "a record of the snapshot has expired");
+
+  final ReadContext context;
+  private final Consumer<ClientMessage> onReply;
+
+  /** Its mode is {@link Mode#FRESH} until the barrier has answered. */
+  private SnapshotSelector selector;
+
+  private long passedMillis;
+  private boolean hasAwaitedTick;
+
+  /** The id of the first call to a reader, which joins its spans with the barrier's. */
+  private long tracedRequestId = Tracer.NO_ID;
+
+  SnapshotRead(ReadContext context, SnapshotSelector selector, Consumer<ClientMessage> onReply) {
+    this.context = context;
+    this.selector = selector;
+    this.onReply = onReply;
+  }
+
+  /** Sends this read to the readers. The mode of {@code resolved} is not {@link Mode#FRESH}. */
+  abstract void sendRead(SnapshotSelector resolved, Consumer<ClientMessage> onReaderReply);
+
+  final void startRead() {
+    if (selector.mode() == Mode.FRESH) {
+      tracedRequestId = context.environment().createRequestId();
+      context.environment().getTracer().startStage(TraceStage.READ_BARRIER, tracedRequestId);
+      context.barrier().addCaller(this);
+      return;
+    }
+    passedMillis = selector.passedMillis();
+    if (passedMillis <= 0) {
+      passedMillis = context.clock().isCurrent() ? context.clock().getPassedMillis() : 0;
+    }
+    sendRead(selector, this);
+  }
+
+  @Override
+  public void handleBarrier(long offset, long lastWriteOffset) {
+    acceptBarrier(offset);
+    sendRead(selector, this);
+  }
+
+  @Override
+  public final void handleTimeout() {
+    onReply.accept(ReadRouter.BARRIER_TIMEOUT);
+  }
+
+  /** Takes the readers' reply at the current selector. */
+  @Override
+  public final void accept(ClientMessage reply) {
+    ReadTime time = getTime(reply).withPassedMillis(passedMillis);
+    ClientMessage result = replaceTime(reply, time);
+    if (hasAwaitedTick || !time.isOverdue(time.validUntilMillis())) {
+      onReply.accept(result);
+      return;
+    }
+    hasAwaitedTick = true;
+    context
+        .ticker()
+        .advanceLogTime(
+            ReadTime.computeOverdueMillis(passedMillis),
+            this::readAfterTick,
+            refusal ->
+                onReply.accept(
+                    refusal.reason() == Refusal.Reason.DISK_FULL
+                        ? result
+                        : refusal.withPassedMillis(passedMillis)));
+  }
+
+  final SnapshotSelector getSelector() {
+    return selector;
+  }
+
+  final void acceptBarrier(long offset) {
+    passedMillis = context.limitToRound(selector.passedMillis());
+    selector = selector.toAtLeast(Position.getSnapshotAt(offset));
+  }
+
+  /** Returns the id for a call to a reader. */
+  final long createRequestId() {
+    long requestId = tracedRequestId;
+    if (requestId == Tracer.NO_ID) {
+      return context.environment().createRequestId();
+    }
+    tracedRequestId = Tracer.NO_ID;
+    context.environment().getTracer().finishStage(TraceStage.READ_BARRIER, requestId);
+    return requestId;
+  }
+
+  private void readAfterTick(long tickSnapshot) {
+    if (selector.mode() == Mode.EXACT) {
+      onReply.accept(EXPIRED);
+    } else {
+      sendRead(selector.toAtLeast(tickSnapshot), this);
+    }
+  }
+
+  private static ReadTime getTime(ClientMessage reply) {
+    return switch (reply) {
+      case ReadReply read -> read.time();
+      case ScanReply scan -> scan.time();
+      case CompareReply comparison -> comparison.time();
+      default -> ReadTime.NONE;
+    };
+  }
+
+  private static ClientMessage replaceTime(ClientMessage reply, ReadTime time) {
+    return switch (reply) {
+      case ReadReply read -> new ReadReply(0, read.snapshot(), read.values(), time);
+      case ScanReply scan ->
+          new ScanReply(0, scan.snapshot(), scan.rows(), scan.hasMore(), scan.lastSortKey(), time);
+      case CompareReply comparison ->
+          new CompareReply(0, comparison.snapshot(), comparison.mismatches(), time);
+      default -> reply;
+    };
+  }
+}

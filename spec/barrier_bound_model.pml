@@ -1,0 +1,111 @@
+/*
+ * Rule 7: a read that runs beside its barrier. A reader answers at any released snapshot, and the
+ * gateway returns those values under the barrier's offset if the sequencer's bounds allow it.
+ * An entry writes one key or none, may abort, and may bypass the filter. The sequencer can restart
+ * with an empty table. The log model shows that the barrier's offset is fresh.
+ */
+#include "promises.pml"
+#define END 4
+#define KEY_COUNT 2
+#define NO_KEY KEY_COUNT
+#ifndef SLOT_COUNT
+#define SLOT_COUNT 2
+#endif
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* version[offset * KEY_COUNT + key] is the last write of key through offset, or 0 if it is absent. */
+byte version[(END + 1) * KEY_COUNT];
+bool isExpiring[END + 1];
+byte released;
+
+/* The sequencer's bounds. */
+byte lastWrite[SLOT_COUNT];
+byte floor;
+
+byte snapshot, barrierOffset, bound;
+bool hasReply, hasBarrier;
+
+#define VERSION(offset, key) version[(offset) * KEY_COUNT + (key)]
+
+inline release_entry() {
+  released++;
+  select(key : 0 .. NO_KEY);
+  /* Any entry can advance log time. */
+  for (index : 0 .. KEY_COUNT - 1) {
+    if
+    :: VERSION(released, index) = VERSION(released - 1, index)
+    :: isExpiring[VERSION(released - 1, index)] -> VERSION(released, index) = 0
+    fi
+  }
+  if
+  :: key != NO_KEY ->
+     /* Replay commits the record or not, whatever the filter expects. */
+     if
+     :: VERSION(released, key) = released
+     :: VERSION(released, key) = released; isExpiring[released] = true
+     :: skip
+     fi;
+     if
+     :: lastWrite[key % SLOT_COUNT] = released
+#ifdef MUTANT_RULE_7_BOUND_OMITS_RESUBMISSION
+     :: skip
+#endif
+     :: /* The filter has not inspected the entry. */
+#ifndef MUTANT_RULE_7_UNINSPECTED_ENTRY_RAISES_NO_BOUND
+        floor = released
+#else
+        skip
+#endif
+     fi
+  :: else -> skip
+  fi;
+  key = 0; index = 0
+}
+
+active proctype run_log() {
+  byte key, index;
+  do
+  :: atomic { released < END -> release_entry() }
+  :: d_step {
+       for (index : 0 .. SLOT_COUNT - 1) { lastWrite[index] = 0 }
+       index = 0;
+#ifndef MUTANT_RULE_7_EPOCH_STARTS_WITHOUT_BOUND
+       floor = released
+#else
+       floor = 0
+#endif
+     }
+  od
+}
+
+/* The read is of both keys, which may be in two shards. */
+active proctype run_read() {
+  byte index;
+  bool hasExpiringRecord;
+  do
+  :: atomic { !hasReply -> select(snapshot : 0 .. released); hasReply = true }
+  :: d_step {
+       !hasBarrier;
+       barrierOffset = released;
+       bound = MAX(floor, lastWrite[0]);
+#ifndef MUTANT_RULE_7_BOUND_OF_FIRST_KEY
+       bound = MAX(bound, lastWrite[1 % SLOT_COUNT]);
+#endif
+       hasBarrier = true
+     }
+  :: hasReply && hasBarrier -> break
+  od;
+  atomic {
+#ifndef MUTANT_RULE_7_BOUND_COVERS_EXPIRING_RECORD
+    hasExpiringRecord = isExpiring[VERSION(snapshot, 0)] || isExpiring[VERSION(snapshot, 1)];
+#endif
+    if
+    :: snapshot < barrierOffset && snapshot >= bound && !hasExpiringRecord ->
+       REACH(WITNESS_EARLY_REPLY_IS_USED, VERSION(snapshot, 0) != 0);
+       for (index : 0 .. KEY_COUNT - 1) {
+         CHECK(promise2_serializability, VERSION(snapshot, index) == VERSION(barrierOffset, index))
+       }
+    :: else -> skip /* The reply includes the barrier's offset, or the read runs again. */
+    fi
+  }
+}
