@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,9 @@ class EarlyReadScenarioTest {
   private static final Key SEAT = findKey("seat", /* shardIndex= */ 0);
   private static final Key OTHER_SEAT = SEAT.withSortKey(new byte[1]);
   private static final Key TICKET = findKey("ticket", /* shardIndex= */ 1);
+  private static final Key STOCK =
+      findKey(index -> Key.of("stock", "p" + index).toCounterKey(), /* shardIndex= */ 0)
+          .toCounterName();
 
   @AutoClose
   private final SimulatedCluster cluster =
@@ -68,9 +72,9 @@ class EarlyReadScenarioTest {
   @Test
   void repeatsReadOfUpdatedCounter() {
     MessageRule entries = stopReplay();
-    commitWrites(writes -> writes.addToCounter(SEAT, 5, 0));
+    commitWrites(writes -> writes.addToCounter(STOCK, 5, 0));
 
-    long value = readAcrossStop(entries, view -> view.getCounter(SEAT));
+    long value = readAcrossStop(entries, view -> view.getCounter(STOCK));
 
     assertThat(value).isEqualTo(5);
   }
@@ -142,9 +146,13 @@ class EarlyReadScenarioTest {
   }
 
   private static Key findKey(String table, int shardIndex) {
+    return findKey(index -> Key.of(table, "p" + index), shardIndex);
+  }
+
+  private static Key findKey(IntFunction<Key> keyFactory, int shardIndex) {
     BucketRange buckets = BucketRange.ofShard(shardIndex, 2);
     return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> Key.of(table, "p" + index))
+        .mapToObj(keyFactory)
         .filter(key -> buckets.contains(BucketRange.getBucket(key.getPartitionHash())))
         .findFirst()
         .orElseThrow();

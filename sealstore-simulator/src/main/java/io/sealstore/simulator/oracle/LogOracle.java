@@ -13,15 +13,20 @@ import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.LogMessage.Watermark;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.runtime.Property;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +44,8 @@ public final class LogOracle {
   private final Map<Long, Layout> layouts = new HashMap<>();
   private final Map<LogPosition, byte[]> candidates = new HashMap<>();
   private final Map<Long, ReadEntries> reads = new HashMap<>();
+  private final Map<Long, Long> barrierEpochs = new HashMap<>();
+  private final Set<LogPosition> markers = new HashSet<>();
   private final List<Decision> decisions = new ArrayList<>();
   private Layout newestLayout = Layout.NONE;
 
@@ -69,6 +76,11 @@ public final class LogOracle {
     switch (message) {
       case Write write -> observeWrite(write);
       case Release release -> observeRelease(release);
+      case WriteMarkers request ->
+          Arrays.stream(request.offsets())
+              .forEach(offset -> markers.add(new LogPosition(request.epoch(), offset)));
+      case WatermarkRequest request -> barrierEpochs.put(request.requestId(), request.epoch());
+      case Watermark reply -> observeWatermark(reply);
       case CopyEntry copy -> checkEntry(copy.epoch(), copy.offset(), TagRange.ALL, copy.entry());
       case ReadEntries request -> reads.put(request.requestId(), request);
       case StoredEntries reply -> observeStoredEntries(reply);
@@ -164,5 +176,13 @@ public final class LogOracle {
     var decision = new Decision(epoch, offset, entry);
     decisions.add(decision);
     listener.accept(decision);
+  }
+
+  /** A sequencer without subscribers reveals its releases only to read barriers. */
+  private void observeWatermark(Watermark reply) {
+    long epoch = Objects.requireNonNull(barrierEpochs.get(reply.requestId()));
+    for (long offset = getEndOffset(); offset < reply.watermark(); offset++) {
+      decideOffset(SINGLE_ENTRY, epoch, offset, markers.contains(new LogPosition(epoch, offset)));
+    }
   }
 }
