@@ -35,6 +35,8 @@ import java.net.UnknownHostException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
@@ -57,6 +59,15 @@ public final class NodeServer {
   private static final int MIN_WARM_UP_DESCRIPTOR_LIMIT = 4096;
 
   private static final int MIN_IO_THREAD_CPU_COUNT = 4;
+
+  /** About as many as saturate the gateway's own loop. */
+  private static final int MAX_CLIENT_THREAD_COUNT = 6;
+
+  /**
+   * With fewer connections, messages share their system calls, and a second thread only delays
+   * them.
+   */
+  private static final int MIN_OFFLOADED_CONNECTION_COUNT = 64;
 
   /** Read once, so that an incarnation that starts while the limit is lowered does not keep it. */
   private static final long MAX_DESCRIPTOR_COUNT =
@@ -118,8 +129,8 @@ public final class NodeServer {
     // time.
     MessageCodec.prepareCodecs();
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
-    // The thread starts with its first task.
-    EventLoopGroup ioLoops = EventLoops.createGroup("io", 1);
+    // A thread starts with its first task.
+    EventLoopGroup ioLoops = EventLoops.createGroup("io", 1 + MAX_CLIENT_THREAD_COUNT);
     // On one host no packet leaves the kernel, and the nodes compete with their clients.
     if (!reloader.getCluster().usesOneHost()
         && !getListenAddress().getAddress().isLoopbackAddress()) {
@@ -132,7 +143,7 @@ public final class NodeServer {
       long backoffNanos = 0;
       while (true) {
         long startNanos = System.nanoTime();
-        Throwable failure = runIncarnation(eventLoops.next(), ioLoops.next());
+        Throwable failure = runIncarnation(eventLoops.next(), ioLoops);
         if (failure == null) {
           LOG.info("Stopped");
           return;
@@ -196,7 +207,7 @@ public final class NodeServer {
   /**
    * Returns the failure that ended the incarnation, or null after a stop, once its disk is idle.
    */
-  private @Nullable Throwable runIncarnation(EventLoop eventLoop, EventLoop ioLoop)
+  private @Nullable Throwable runIncarnation(EventLoop eventLoop, EventLoopGroup ioLoops)
       throws IOException, InterruptedException {
     try (var host = new NetworkHost(eventLoop, node.id(), addresses)) {
       FileDisk disk;
@@ -210,7 +221,7 @@ public final class NodeServer {
         return e;
       }
       try {
-        return runHost(host, disk, ioLoop);
+        return runHost(host, disk, ioLoops);
       } finally {
         closeDiskOrTimeOut(disk);
       }
@@ -249,12 +260,10 @@ public final class NodeServer {
     }
   }
 
-  private @Nullable Throwable runHost(NetworkHost host, FileDisk disk, EventLoop ioLoop)
+  private @Nullable Throwable runHost(NetworkHost host, FileDisk disk, EventLoopGroup ioLoops)
       throws IOException, InterruptedException {
     try {
-      if (usesIoThread(reloader.getCluster(), node)) {
-        host.offloadSockets(ioLoop);
-      }
+      offloadSockets(host, ioLoops);
       if (!node.hasRole(Role.GATEWAY)) {
         host.refuseClients();
       }
@@ -273,8 +282,26 @@ public final class NodeServer {
    */
   public static boolean usesIoThread(ClusterConfig cluster, NodeConfig node) {
     return (node.roles().contains(Role.READER) || node.roles().contains(Role.SEQUENCER))
-        && !cluster.usesOneHost()
+        && hasSpareCpus(cluster);
+  }
+
+  private static boolean hasSpareCpus(ClusterConfig cluster) {
+    return !cluster.usesOneHost()
         && Runtime.getRuntime().availableProcessors() >= MIN_IO_THREAD_CPU_COUNT;
+  }
+
+  /** A gateway leaves one CPU to its own loop, and one to the kernel's receive path. */
+  private void offloadSockets(NetworkHost host, EventLoopGroup ioLoops) {
+    List<EventLoop> loops = new ArrayList<>();
+    ioLoops.forEach(loop -> loops.add((EventLoop) loop));
+    if (usesIoThread(reloader.getCluster(), node)) {
+      host.offloadSockets(loops.getFirst());
+    }
+    if (node.hasRole(Role.GATEWAY) && hasSpareCpus(reloader.getCluster())) {
+      int threadCount =
+          Math.min(Runtime.getRuntime().availableProcessors() - 2, MAX_CLIENT_THREAD_COUNT);
+      host.offloadClientSockets(loops.subList(1, 1 + threadCount), MIN_OFFLOADED_CONNECTION_COUNT);
+    }
   }
 
   private @Nullable HttpService startHttpService() throws IOException {

@@ -79,6 +79,7 @@ final class EventBatcher {
       unflushedPeers.remove().flushOutput();
     }
     clientFlusher.flushIfDue();
+    host.ioThreads.publishTasks();
   }
 
   private void finishBatch() {

@@ -6,20 +6,24 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.sealstore.protocol.message.Message;
 import java.io.EOFException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the messages and state changes of one channel to its peer. Frames are decoded in the read
  * buffer; only a frame that spans reads is copied.
  */
-final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocket.Listener {
+final class FrameReader extends ChannelInboundHandlerAdapter
+    implements DirectSocket.Listener, Consumer<Message> {
   private final SocketPeer peer;
+  private final Channel channel;
 
   /** The start of a frame. It grows with the bytes received, not with the size that they claim. */
   private @Nullable ByteBuf partialFrame;
 
-  FrameReader(SocketPeer peer) {
+  FrameReader(SocketPeer peer, Channel channel) {
     this.peer = peer;
+    this.channel = channel;
   }
 
   int getBufferBytes() {
@@ -35,19 +39,26 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
   }
 
   @Override
-  public void handleFailure(Channel source, Throwable cause) {
-    peer.handleFailure(source, cause);
+  public void handleFailure(Throwable cause) {
+    peer.handleFailure(channel, cause);
   }
 
   @Override
-  public void readFrames(Channel source, ByteBuf input) {
-    // A handler can close the channel, after which its peer may already use the next one.
-    while (input.isReadable() && peer.usesChannel(source)) {
+  public void readFrames(ByteBuf input) {
+    while (input.isReadable() && peer.usesChannel(channel)) {
       if (partialFrame == null && Frames.getMissingBytes(input) <= 0) {
-        peer.receiveMessage(Frames.readFrame(input, peer.getVersion()));
+        Frames.readFrame(input, peer.getVersion(), this);
       } else {
         extendPartialFrame(input);
       }
+    }
+  }
+
+  /** A handler can close the channel, after which its peer may already use the next one. */
+  @Override
+  public void accept(Message message) {
+    if (peer.usesChannel(channel)) {
+      peer.receiveMessage(message);
     }
   }
 
@@ -55,7 +66,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     ByteBuf input = (ByteBuf) bytes;
     try {
-      readFrames(context.channel(), input);
+      readFrames(input);
     } finally {
       input.release();
     }
@@ -63,17 +74,20 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    peer.handleFailure(context.channel(), createEndOfInput());
+    handleFailure(createEndOfInput());
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    peer.handleFailure(context.channel(), cause);
+    handleFailure(cause);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    releasePartialFrame();
+    if (partialFrame != null) {
+      partialFrame.release();
+      partialFrame = null;
+    }
   }
 
   private void extendPartialFrame(ByteBuf input) {
@@ -84,18 +98,15 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
     partialFrame.writeBytes(
         input, Math.min(input.readableBytes(), Frames.getMissingBytes(partialFrame)));
     if (Frames.getMissingBytes(partialFrame) == 0) {
-      Message message = Frames.readFrame(partialFrame, peer.getVersion());
-      releasePartialFrame();
-      peer.receiveMessage(message);
+      ByteBuf frame = partialFrame;
+      partialFrame = null;
+      try {
+        Frames.readFrame(frame, peer.getVersion(), this);
+      } finally {
+        frame.release();
+      }
     } else {
       peer.recordBufferGrowth(getBufferBytes() - previousBytes);
-    }
-  }
-
-  private void releasePartialFrame() {
-    if (partialFrame != null) {
-      partialFrame.release();
-      partialFrame = null;
     }
   }
 }

@@ -5,34 +5,69 @@ import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.message.Message;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
- * Encodes and checks frames. TCP's checksum is weak, and ends at each proxy.
+ * Encodes and checks frames. TCP's checksum is weak, and ends at each proxy. The small messages of
+ * one write share a frame, and so its header and the fixed cost of its checksum.
  *
  * <pre>
- * frame = u32 size, u32 complement of size, u32 crc32c of the message, message
+ * frame = u32 size, u32 complement of size, u32 crc32c of the messages, message+
  * </pre>
  */
 final class Frames {
+  /** The index of the open frame of an output that has none. */
+  static final int NO_FRAME = -1;
+
+  /**
+   * No message starts this far into its frame, which bounds the work that one frame can ask for.
+   */
+  static final int FULL_FRAME_BYTES = 4096;
+
   private static final int COMPLEMENT_INDEX = Integer.BYTES;
   private static final int CHECKSUM_INDEX = 2 * Integer.BYTES;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
   private Frames() {}
 
-  /** Returns the size of the encoded {@code message}. */
-  static int writeFrame(ByteBuf output, Message message, int version) {
-    int headerIndex = output.writerIndex();
+  /**
+   * Appends {@code message} to the open frame at {@code frameIndex} or to a new one, and returns
+   * that frame's index.
+   */
+  static int addMessage(ByteBuf output, int frameIndex, Message message, int version) {
+    if (frameIndex != NO_FRAME) {
+      if (getSizeBytes(output, frameIndex) < FULL_FRAME_BYTES) {
+        int messageIndex = output.writerIndex();
+        MessageCodec.writeMessage(output, message, version);
+        if (getSizeBytes(output, frameIndex) <= Limits.MAX_FRAME_BYTES) {
+          return frameIndex;
+        }
+        output.writerIndex(messageIndex);
+      }
+      closeFrame(output, frameIndex);
+    }
+    int newFrameIndex = output.writerIndex();
     MessageCodec.writeMessage(output.writeLong(0).writeInt(0), message, version);
-    int sizeBytes = output.writerIndex() - headerIndex - HEADER_BYTES;
-    output
-        .setIntLE(headerIndex, sizeBytes)
-        .setIntLE(headerIndex + COMPLEMENT_INDEX, ~sizeBytes)
-        .setIntLE(
-            headerIndex + CHECKSUM_INDEX,
-            computeChecksum(output, headerIndex + HEADER_BYTES, sizeBytes));
-    return sizeBytes;
+    return newFrameIndex;
+  }
+
+  /** Returns the size of the messages in the open frame. */
+  static int getSizeBytes(ByteBuf output, int frameIndex) {
+    return output.writerIndex() - frameIndex - HEADER_BYTES;
+  }
+
+  /** Fills in the header of the open frame, if there is one. */
+  static void closeFrame(ByteBuf output, int frameIndex) {
+    if (frameIndex != NO_FRAME) {
+      int sizeBytes = getSizeBytes(output, frameIndex);
+      output
+          .setIntLE(frameIndex, sizeBytes)
+          .setIntLE(frameIndex + COMPLEMENT_INDEX, ~sizeBytes)
+          .setIntLE(
+              frameIndex + CHECKSUM_INDEX,
+              computeChecksum(output, frameIndex + HEADER_BYTES, sizeBytes));
+    }
   }
 
   /** Returns how many bytes the first frame lacks, as far as its header is known. */
@@ -52,20 +87,25 @@ final class Frames {
     return HEADER_BYTES + (int) frameBytes - input.readableBytes();
   }
 
-  /** Consumes the first frame, which must be complete. */
-  static Message readFrame(ByteBuf input, int version) {
+  /** Consumes the first frame, which must be complete, and passes on its messages. */
+  static void readFrame(ByteBuf input, int version, Consumer<Message> receiver) {
     int frameBytes = input.getIntLE(input.readerIndex());
     int checksum = input.getIntLE(input.readerIndex() + CHECKSUM_INDEX);
-    input.skipBytes(HEADER_BYTES);
-    if (checksum != computeChecksum(input, input.readerIndex(), frameBytes)) {
+    int startIndex = input.skipBytes(HEADER_BYTES).readerIndex();
+    if (checksum != computeChecksum(input, startIndex, frameBytes)) {
       throw new MalformedDataException(
-          "a message of frameBytes=" + frameBytes + " was damaged in transit");
+          "a frame of frameBytes=" + frameBytes + " was damaged in transit");
     }
     int endIndex = input.writerIndex();
-    input.writerIndex(input.readerIndex() + frameBytes);
-    Message message = MessageCodec.readMessage(input, version);
+    input.writerIndex(startIndex + frameBytes);
+    do {
+      if (input.readerIndex() - startIndex >= FULL_FRAME_BYTES) {
+        throw new MalformedDataException(
+            "a message starts after fullFrameBytes=" + FULL_FRAME_BYTES);
+      }
+      receiver.accept(MessageCodec.readNextMessage(input, version));
+    } while (input.isReadable());
     input.writerIndex(endIndex);
-    return message;
   }
 
   private static int computeChecksum(ByteBuf buffer, int index, int sizeBytes) {

@@ -1,16 +1,32 @@
 package io.sealstore.transport;
 
 import io.netty.channel.EventLoop;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 
-/** A host's second event loop, and the queues to and from it. */
-record IoThread(EventLoop eventLoop, Executor ioExecutor, Executor hostExecutor) {
+/**
+ * A further event loop of a host, and the queues to and from it.
+ *
+ * @param inputBudget the bytes that the thread may still pass to the host. It waits for them,
+ *     because a limit for each socket would be multiplied by thousands of clients. The host never
+ *     waits for the thread.
+ */
+record IoThread(
+    EventLoop eventLoop, TaskHandoff ioExecutor, TaskHandoff hostExecutor, Semaphore inputBudget) {
+  static final int MAX_UNDELIVERED_BYTES = 32 << 20;
+
   IoThread(EventLoop eventLoop, EventLoop hostLoop) {
-    this(eventLoop, new TaskHandoff(eventLoop), new TaskHandoff(hostLoop));
+    this(
+        eventLoop,
+        new TaskHandoff(hostLoop, eventLoop),
+        new TaskHandoff(eventLoop, hostLoop),
+        new Semaphore(MAX_UNDELIVERED_BYTES));
   }
 
-  /** Runs {@code task} on the host's loop once the I/O thread has run its earlier tasks. */
-  void runAfterPendingTasks(Runnable task) {
-    ioExecutor.execute(() -> hostExecutor.execute(task));
+  /** Called on this thread. The host frees only what has been published to it. */
+  void reserveInput(int sizeBytes) {
+    if (!inputBudget.tryAcquire(sizeBytes)) {
+      hostExecutor.publishTasks();
+      inputBudget.acquireUninterruptibly(sizeBytes);
+    }
   }
 }

@@ -8,8 +8,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The buffers that all {@link TlsSocket}s of one event loop share, so that they stay in the CPU's
- * cache. Netty's pool instead returns the buffer that has been free for the longest time.
+ * The buffers that all {@link DirectSocket}s of one event loop share, so that they stay in the
+ * CPU's cache. Netty's pool instead returns the buffer that has been free for the longest time.
  */
 final class LoopBuffers {
   /** The most that one system call reads or writes. */

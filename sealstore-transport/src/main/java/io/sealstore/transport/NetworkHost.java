@@ -47,6 +47,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final InboundPeers inboundPeers;
   final TransportCounters counters;
   final EventBatcher batcher;
+  final IoThreads ioThreads;
   final @Nullable TrustMonitor trustMonitor;
   HostResolver resolver = HostResolver.SYSTEM;
 
@@ -62,7 +63,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   private final ConnectionListener listener = new ConnectionListener(this);
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
-  private @Nullable IoThread ioThread;
+
   private String clusterId;
   private boolean acceptsClients = true;
   private boolean isRunning = true;
@@ -87,6 +88,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
     environment.setSecretRandom(SEEDS);
     this.counters = new TransportCounters(environment.getMetrics());
+    this.ioThreads = new IoThreads(eventLoop);
     this.batcher = new EventBatcher(this, this.eventLoop);
     this.inboundPeers = new InboundPeers(maxInboundBufferBytes, environment.getMetrics());
     Credentials credentials = cluster.credentials();
@@ -95,12 +97,20 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   /**
-   * Moves the system calls and the encryption of TLS connections with other nodes to {@code
-   * ioLoop}, which must run until this host has terminated, and stop before the host's event loop.
-   * Call this before the first event.
+   * Moves the system calls and the encryption of connections with other nodes to {@code ioLoop},
+   * which must run until this host has terminated, and stop before the host's event loop. Call this
+   * before the first event.
    */
   public void offloadSockets(EventLoop ioLoop) {
-    ioThread = new IoThread(ioLoop, eventLoop);
+    ioThreads.setNodeLoop(ioLoop);
+  }
+
+  /**
+   * As {@link #offloadSockets}, for the clients that connect while this host has at least {@code
+   * minConnectionCount} accepted connections.
+   */
+  public void offloadClientSockets(List<EventLoop> ioLoops, int minConnectionCount) {
+    ioThreads.setClientLoops(ioLoops, minConnectionCount);
   }
 
   public Environment getEnvironment() {
@@ -238,10 +248,6 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return eventLoop;
   }
 
-  @Nullable IoThread getIoThread() {
-    return ioThread;
-  }
-
   boolean isRunning() {
     return isRunning;
   }
@@ -315,11 +321,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     } catch (RuntimeException e) {
       LOG.error("A shutdown handler failed", e);
     }
-    if (ioThread == null) {
-      completeTermination(failure);
-    } else {
-      ioThread.runAfterPendingTasks(() -> completeTermination(failure));
-    }
+    ioThreads.runAfterPendingTasks(() -> completeTermination(failure));
   }
 
   private void completeTermination(@Nullable Throwable failure) {

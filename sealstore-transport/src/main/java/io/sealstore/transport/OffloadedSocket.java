@@ -10,16 +10,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link TlsSocket} on the {@link IoThread}, so that the host's loop only encodes and
+ * Runs a {@link DirectSocket} on an {@link IoThread}, so that the host's loop only encodes and
  * decodes frames. The listener's methods run on the I/O thread, and the others on the host's loop.
  */
-final class OffloadedSocket implements EstablishedSocket, TlsSocket.Listener {
+final class OffloadedSocket implements EstablishedSocket, DirectSocket.Listener {
   /** Beyond this, input waits in the socket, so a slow host still slows its senders. */
   static final int MAX_UNDELIVERED_BYTES = 1 << 20;
 
   private final IoThread ioThread;
   private final FrameReader frameReader;
-  private final TlsSocket socket;
+  private final DirectSocket socket;
   private final AtomicLong undeliveredBytes = new AtomicLong();
 
   /** The output on its way to {@link #socket}. */
@@ -31,7 +31,7 @@ final class OffloadedSocket implements EstablishedSocket, TlsSocket.Listener {
   OffloadedSocket(Channel channel, FrameReader frameReader, IoThread ioThread) {
     this.ioThread = ioThread;
     this.frameReader = frameReader;
-    this.socket = new TlsSocket(channel, this);
+    this.socket = DirectSocket.create(channel, this);
   }
 
   void takeOverChannel(Channel channel) {
@@ -66,26 +66,28 @@ final class OffloadedSocket implements EstablishedSocket, TlsSocket.Listener {
   }
 
   @Override
-  public void readFrames(Channel source, ByteBuf input) {
+  public void readFrames(ByteBuf input) {
     ByteBuf copy = LoopBuffers.getInstance().allocateBuffer(input.readableBytes());
     copy.writeBytes(input);
+    ioThread.reserveInput(copy.capacity());
     boolean isFull = undeliveredBytes.addAndGet(copy.capacity()) >= MAX_UNDELIVERED_BYTES;
-    ioThread.hostExecutor().execute(() -> deliverInput(source, copy, isFull));
+    ioThread.hostExecutor().execute(() -> deliverInput(copy, isFull));
     socket.setInputPaused(isFull);
   }
 
   @Override
-  public void handleFailure(Channel source, Throwable cause) {
-    ioThread.hostExecutor().execute(() -> frameReader.handleFailure(source, cause));
+  public void handleFailure(Throwable cause) {
+    ioThread.hostExecutor().execute(() -> frameReader.handleFailure(cause));
   }
 
-  private void deliverInput(Channel source, ByteBuf input, boolean hasPausedInput) {
+  private void deliverInput(ByteBuf input, boolean hasPausedInput) {
     try {
-      frameReader.readFrames(source, input);
+      frameReader.readFrames(input);
     } catch (RuntimeException | Error e) {
-      frameReader.handleFailure(source, e);
+      frameReader.handleFailure(e);
     }
     undeliveredBytes.addAndGet(-input.capacity());
+    ioThread.inputBudget().release(input.capacity());
     LoopBuffers.getInstance().recycleBuffer(input);
     if (hasPausedInput) {
       submitTask(() -> socket.setInputPaused(undeliveredBytes.get() >= MAX_UNDELIVERED_BYTES));

@@ -44,6 +44,7 @@ abstract class SocketPeer implements Peer {
   private int version;
 
   private @Nullable ByteBuf output;
+  private int openFrameIndex = Frames.NO_FRAME;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
 
@@ -107,11 +108,10 @@ abstract class SocketPeer implements Peer {
     }
     if (localLogId != host.getEnvironment().getLogId()) {
       localLogId = host.getEnvironment().getLogId();
-      Frames.writeFrame(output, new LogAnnouncement(localLogId), version);
+      addMessage(new LogAnnouncement(localLogId), version);
     }
-    int frameBytes;
     try {
-      frameBytes = Frames.writeFrame(output, message, version);
+      addMessage(message, version);
     } catch (UnsupportedVersionException e) {
       host.recordProtocolError(this, e);
       closeConnection(e);
@@ -121,6 +121,7 @@ abstract class SocketPeer implements Peer {
     if (isClientConnection) {
       host.batcher.clientFlusher.recordMessage();
     }
+    int frameBytes = Frames.getSizeBytes(output, openFrameIndex);
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       closeForLimit("frameBytes", frameBytes, Limits.MAX_FRAME_BYTES);
     } else if (output.writerIndex() >= FULL_BUFFER_BYTES) {
@@ -159,7 +160,7 @@ abstract class SocketPeer implements Peer {
     if (credentials != null) {
       TlsHandshake.addHandlers(newChannel.pipeline(), getSslContext(credentials), this);
     }
-    frameReader = new FrameReader(this);
+    frameReader = new FrameReader(this, newChannel);
     newChannel.pipeline().addLast(host.createHandshake(this), frameReader);
   }
 
@@ -191,11 +192,11 @@ abstract class SocketPeer implements Peer {
   /** Called once the other end's preamble has been accepted. */
   final void finishHandshakes(int commonVersion) {
     if (output != null && commonVersion != version) {
-      ByteBuf frames = output;
+      ByteBuf frames = finishOutput();
       output = Sockets.ALLOCATOR.directBuffer(frames.writerIndex());
       try {
         while (frames.isReadable()) {
-          Frames.writeFrame(output, Frames.readFrame(frames, version), commonVersion);
+          Frames.readFrame(frames, version, message -> addMessage(message, commonVersion));
         }
       } finally {
         frames.release();
@@ -203,7 +204,7 @@ abstract class SocketPeer implements Peer {
     }
     version = commonVersion;
     isConnected = true;
-    isTakeoverDue = identity != null;
+    isTakeoverDue = true;
     requestFlush();
   }
 
@@ -275,6 +276,7 @@ abstract class SocketPeer implements Peer {
     if (output != null) {
       output.release();
       output = null;
+      openFrameIndex = Frames.NO_FRAME;
     }
     isTakeoverDue = false;
     if (socket != null) {
@@ -290,20 +292,34 @@ abstract class SocketPeer implements Peer {
     host.reportDisconnect(this);
   }
 
-  /** Only the number of nodes bounds the memory of offloaded sockets, so clients get none. */
   private @Nullable EstablishedSocket takeOverChannel(Channel source, FrameReader reader) {
-    if (!TlsSocket.supportsChannel(source)) {
+    if (!DirectSocket.supportsChannel(source)) {
       return null;
     }
-    IoThread ioThread = host.getIoThread();
-    if (ioThread != null && access == Access.NODE) {
+    IoThread ioThread =
+        host.ioThreads.selectThread(isClientConnection, host.inboundPeers.getCount());
+    if (ioThread != null) {
       var offloadedSocket = new OffloadedSocket(source, reader, ioThread);
       offloadedSocket.takeOverChannel(source);
       return offloadedSocket;
     }
-    var tlsSocket = new TlsSocket(source, reader);
-    tlsSocket.takeOverChannel();
-    return tlsSocket;
+    DirectSocket directSocket = DirectSocket.create(source, reader);
+    directSocket.takeOverChannel();
+    return directSocket;
+  }
+
+  private void addMessage(Message message, int messageVersion) {
+    openFrameIndex =
+        Frames.addMessage(requireNonNull(output), openFrameIndex, message, messageVersion);
+  }
+
+  /** Removes and returns {@link #output}, with its last frame closed. */
+  private ByteBuf finishOutput() {
+    ByteBuf frames = requireNonNull(output);
+    Frames.closeFrame(frames, openFrameIndex);
+    output = null;
+    openFrameIndex = Frames.NO_FRAME;
+    return frames;
   }
 
   private void requestFlush() {
@@ -362,11 +378,10 @@ abstract class SocketPeer implements Peer {
     if (output != null && queuedBytes > Sockets.MAX_QUEUED_BYTES) {
       closeForLimit("queuedBytes", queuedBytes, Sockets.MAX_QUEUED_BYTES);
     }
-    ByteBuf frames = output;
-    if (frames == null || !isConnected) {
+    if (output == null || !isConnected) {
       return null;
     }
-    output = null;
+    ByteBuf frames = finishOutput();
     int sizeBytes = frames.writerIndex();
     nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
     host.counters.sentBytes.add(sizeBytes);

@@ -10,36 +10,66 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs tasks from another thread in order, one batch per iteration of an event loop. The loop's own
- * queue runs until it is empty, so a steady producer would starve timers, sockets and flushes.
+ * Runs the tasks of one event loop on another, in order. The source publishes them together, so
+ * that they share a lock and a wake-up. The target runs one batch per iteration: its own queue runs
+ * until it is empty, so a steady source would starve timers, sockets and flushes.
  */
 final class TaskHandoff implements Executor {
   private static final Logger LOG = LoggerFactory.getLogger(TaskHandoff.class);
 
-  private final SingleThreadEventLoop eventLoop;
+  private final SingleThreadEventLoop sourceLoop;
+  private final SingleThreadEventLoop targetLoop;
+
+  // Of the source's thread.
+  private final List<Runnable> unpublishedTasks = new ArrayList<>();
+  private boolean isPublicationScheduled;
+
+  // Guarded by this.
   private List<Runnable> tasks = new ArrayList<>();
   private boolean isBatchScheduled;
 
-  TaskHandoff(EventLoop eventLoop) {
-    this.eventLoop = (SingleThreadEventLoop) eventLoop;
+  TaskHandoff(EventLoop sourceLoop, EventLoop targetLoop) {
+    this.sourceLoop = (SingleThreadEventLoop) sourceLoop;
+    this.targetLoop = (SingleThreadEventLoop) targetLoop;
   }
 
-  /** {@code task} must not throw. It is dropped if the event loop has stopped. */
+  /**
+   * Called on the source. {@code task} must not throw, and is dropped if the target has stopped.
+   */
   @Override
   public void execute(Runnable task) {
+    unpublishedTasks.add(task);
+    if (sourceLoop.isShuttingDown()) {
+      publishTasks();
+    } else if (!isPublicationScheduled) {
+      isPublicationScheduled = true;
+      sourceLoop.executeAfterEventLoopIteration(() -> {
+        isPublicationScheduled = false;
+        publishTasks();
+      });
+    }
+  }
+
+  /** Called on the source, so that the tasks do not wait for the end of its iteration. */
+  void publishTasks() {
+    if (unpublishedTasks.isEmpty()) {
+      return;
+    }
+    boolean wasScheduled;
     synchronized (this) {
-      tasks.add(task);
-      if (isBatchScheduled) {
-        return;
-      }
+      tasks.addAll(unpublishedTasks);
+      wasScheduled = isBatchScheduled;
       isBatchScheduled = true;
     }
-    scheduleBatch();
+    unpublishedTasks.clear();
+    if (!wasScheduled) {
+      scheduleBatch();
+    }
   }
 
   private void scheduleBatch() {
     try {
-      eventLoop.execute(this::runBatch);
+      targetLoop.execute(this::runBatch);
     } catch (RejectedExecutionException e) {
       LOG.debug("Dropping the tasks for a stopped event loop", e);
     }
@@ -52,8 +82,8 @@ final class TaskHandoff implements Executor {
       tasks = new ArrayList<>();
     }
     batch.forEach(Runnable::run);
-    if (!eventLoop.isShutdown()) {
-      eventLoop.executeAfterEventLoopIteration(this::finishBatch);
+    if (!targetLoop.isShutdown()) {
+      targetLoop.executeAfterEventLoopIteration(this::finishBatch);
     }
   }
 

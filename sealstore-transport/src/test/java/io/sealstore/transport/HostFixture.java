@@ -10,6 +10,7 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.security.Credentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -55,10 +56,14 @@ final class HostFixture implements AutoCloseable {
   }
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("test", 2);
-  private final EventLoopGroup ioLoops = EventLoops.createGroup("test-io", 1);
+  private final EventLoopGroup ioLoops = EventLoops.createGroup("test-io", 2);
 
   void offloadSockets(NetworkHost host) {
     host.offloadSockets(ioLoops.next());
+  }
+
+  void offloadClientSockets(NetworkHost host, int minConnectionCount) {
+    host.offloadClientSockets(List.of(ioLoops.next(), ioLoops.next()), minConnectionCount);
   }
 
   RecordingHost createHost(String nodeId, String clusterId, InetSocketAddress serverAddress) {

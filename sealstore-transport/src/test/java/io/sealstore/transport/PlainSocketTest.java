@@ -15,10 +15,12 @@ import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.HostFixture.RecordingHost;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -66,6 +69,9 @@ class PlainSocketTest {
         Named.of(
             "oversized frame",
             createPreamble().writeBytes(createHeader(Limits.MAX_FRAME_BYTES + 1))),
+        Named.of(
+            "message after a full frame",
+            createPreamble().writeBytes(createFrame(repeatMessage(new Filled(1, 1), 300)))),
         Named.of("unknown type", createPreamble().writeBytes(createFrame(new byte[] {-1}))),
         Named.of(
             "frame shorter than its message",
@@ -82,6 +88,32 @@ class PlainSocketTest {
     assertThat(server.writes).isEmpty();
     assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
     fixture.assertServerEchoes(address);
+  }
+
+  @Test
+  void exchangesSeveralMessagesInOneFrame() throws Exception {
+    byte[] messages = repeatMessage(createWrite(1, 5), 3);
+
+    InputStream input =
+        sendBytes(createPreamble().writeBytes(createFrame(messages))).getInputStream();
+
+    input.skipNBytes(createPreamble().readableBytes());
+    assertThat(readFrame(input)).isEqualTo(messages);
+  }
+
+  @Test
+  void echoesLargestMessageAfterSmallOne() throws Exception {
+    int overheadBytes = encodeMessage(createWrite(2, 1 << 22)).length - (1 << 22);
+    Write largest = createWrite(2, Limits.MAX_FRAME_BYTES - overheadBytes);
+    RecordingHost client = fixture.createClient(address);
+
+    client.host.execute(() -> {
+      client.host.getPeer(HostFixture.SERVER_ID).send(createWrite(1, 5));
+      client.host.getPeer(HostFixture.SERVER_ID).send(largest);
+    });
+
+    assertThat(takeNext(client.writes).offset()).isEqualTo(1);
+    assertThat(Arrays.mismatch(takeNext(client.writes).entry(), largest.entry())).isEqualTo(-1);
   }
 
   @Test
@@ -270,6 +302,20 @@ class PlainSocketTest {
     var checksum = new CRC32C();
     checksum.update(message);
     return createHeader(message.length).setIntLE(8, (int) checksum.getValue()).writeBytes(message);
+  }
+
+  /** Returns the messages of the next frame, whose header it checks. */
+  static byte[] readFrame(InputStream input) throws IOException {
+    ByteBuf frame = Unpooled.buffer().writeBytes(input.readNBytes(12));
+    byte[] messages = input.readNBytes(frame.getIntLE(0));
+    assertThat(frame.writeBytes(messages)).isEqualTo(createFrame(messages));
+    return messages;
+  }
+
+  private static byte[] repeatMessage(Message message, int count) {
+    ByteBuf output = Unpooled.buffer();
+    IntStream.range(0, count).forEach(index -> MessageCodec.writeMessage(output, message));
+    return ByteBufUtil.getBytes(output);
   }
 
   private static ByteBuf createHeader(int messageBytes) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.Epoll;
@@ -23,9 +24,9 @@ import io.sealstore.transport.HostFixture.RecordingHost;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
-import java.io.DataInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -303,9 +304,16 @@ class TlsSocketTest {
   }
 
   private void assertReceived(ByteBuf expectedBytes) throws IOException {
-    byte[] bytes = new byte[expectedBytes.readableBytes()];
-    new DataInputStream(socket.getInputStream()).readFully(bytes);
-    assertThat(Unpooled.wrappedBuffer(bytes)).isEqualTo(expectedBytes);
+    InputStream expected = new ByteBufInputStream(expectedBytes);
+    ByteBuf expectedMessages = Unpooled.buffer();
+    while (expectedBytes.isReadable()) {
+      expectedMessages.writeBytes(PlainSocketTest.readFrame(expected));
+    }
+    ByteBuf messages = Unpooled.buffer();
+    while (messages.readableBytes() < expectedMessages.readableBytes()) {
+      messages.writeBytes(PlainSocketTest.readFrame(socket.getInputStream()));
+    }
+    assertThat(messages).isEqualTo(expectedMessages);
   }
 
   private void sendBytes(ByteBuf bytes) throws IOException {

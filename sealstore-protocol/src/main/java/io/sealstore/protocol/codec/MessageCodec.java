@@ -77,12 +77,19 @@ public final class MessageCodec {
    * @throws MalformedDataException if they are not exactly one valid message
    */
   public static Message readMessage(ByteBuf input, int version) {
+    Message message = readNextMessage(input, version);
+    RecordCodec.checkEnd(message.getClass(), input);
+    return message;
+  }
+
+  /** As {@link #readMessage(ByteBuf, int)}, but further bytes may follow the message. */
+  public static Message readNextMessage(ByteBuf input, int version) {
     int id = input.isReadable() ? input.readUnsignedByte() : 0;
     Class<?> type = TYPES_BY_ID[id];
     if (type == null) {
       throw new MalformedDataException("wireId=" + id + " is not a message type");
     }
-    return (Message) RecordCodec.read(getCodec(id, type, version), type, input);
+    return (Message) RecordCodec.readValue(getCodec(id, type, version), type, input);
   }
 
   private static TypeCodec getCodec(int id, Class<?> type, int version) {

@@ -97,11 +97,15 @@ public final class RecordCodec {
 
   static <T> T read(TypeCodec codec, Class<T> type, ByteBuf input) {
     T value = readValue(codec, type, input);
+    checkEnd(type, input);
+    return value;
+  }
+
+  static void checkEnd(Class<?> type, ByteBuf input) {
     if (input.isReadable()) {
       throw new MalformedDataException(
           type.getSimpleName() + " is followed by extraBytes=" + input.readableBytes());
     }
-    return value;
   }
 
   static <T> T readValue(TypeCodec codec, Class<T> type, ByteBuf input) {

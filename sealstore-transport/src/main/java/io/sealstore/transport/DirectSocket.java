@@ -1,0 +1,294 @@
+package io.sealstore.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the bytes of an established connection between its socket and its peer. The channel's
+ * pipeline does the same, but touches dozens of objects per message, each of which is a cache miss
+ * on a host with thousands of connections. See journal/measurements/gateway-cost.md.
+ */
+abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
+  /** Receives the input of a socket, and the cause of its end. */
+  interface Listener {
+    /** Keeps no reference to {@code input}. */
+    void readFrames(ByteBuf input);
+
+    void handleFailure(Throwable cause);
+  }
+
+  /** The memory of a queued buffer apart from its content. */
+  private static final int BUFFER_OVERHEAD_BYTES = 96;
+
+  final Listener listener;
+  final Socket socket;
+  private final Channel channel;
+
+  private @Nullable IoRegistration registration;
+  private boolean isInputPaused;
+  private boolean isStopped;
+
+  /** Bytes that the socket did not take. It precedes {@link #queuedFrames}. */
+  private @Nullable ByteBuf blockedOutput;
+
+  private final Queue<ByteBuf> queuedFrames = new ArrayDeque<>(0);
+  private long queuedFrameBytes;
+  private volatile long unsentBytes;
+
+  /** {@code channel} has finished both handshakes and has no unsent output. */
+  DirectSocket(Channel channel, Listener listener) {
+    this.listener = listener;
+    this.channel = channel;
+    this.socket = (Socket) ((EpollSocketChannel) channel).fd();
+  }
+
+  /** BoringSSL's engine keeps partial records itself, so it leaves no input in the pipeline. */
+  static boolean supportsChannel(Channel channel) {
+    SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
+    return channel instanceof EpollSocketChannel
+        && (sslHandler == null || sslHandler.engine() instanceof ReferenceCountedOpenSslEngine);
+  }
+
+  static DirectSocket create(Channel channel, Listener listener) {
+    SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
+    return sslHandler == null
+        ? new CleartextSocket(channel, listener)
+        : new TlsSocket(channel, listener, (ReferenceCountedOpenSslEngine) sslHandler.engine());
+  }
+
+  /** Passes the input of one system call to the listener, and returns that call's result. */
+  abstract int receiveInput(LoopBuffers buffers) throws IOException;
+
+  /**
+   * Consumes a part of {@code frames} for one call of {@link #keepUnsentOutput}, and returns
+   * whether it was the last.
+   */
+  abstract boolean sendPart(ByteBuf frames, LoopBuffers buffers) throws IOException;
+
+  /** Continues on the channel's own event loop, where output may be flushed at once. */
+  void takeOverChannel() {
+    channel.deregister().addListener(unused -> registerWith(channel.eventLoop()));
+  }
+
+  /** Called on {@code eventLoop}, after the channel has been deregistered. */
+  void registerWith(EventLoop eventLoop) {
+    if (!isUsable()) {
+      reportFailure(FrameReader.createEndOfInput());
+      return;
+    }
+    var result = ((IoEventLoop) eventLoop).register(this);
+    result.addListener(unused -> {
+      if (result.isSuccess()) {
+        registration = result.getNow();
+        updateEvents();
+      } else {
+        reportFailure(new IOException("cannot register the socket", result.cause()));
+      }
+    });
+  }
+
+  void setInputPaused(boolean isPaused) {
+    if (isPaused != isInputPaused) {
+      isInputPaused = isPaused;
+      updateEvents();
+    }
+  }
+
+  /** Any thread may call this. */
+  @Override
+  public long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  @Override
+  public void queueFrames(ByteBuf frames) {
+    if (isStopped) {
+      frames.release();
+      return;
+    }
+    queuedFrames.add(frames);
+    queuedFrameBytes += frames.writerIndex() + BUFFER_OVERHEAD_BYTES;
+    updateUnsentBytes();
+  }
+
+  @Override
+  public void flushFrames(@Nullable ByteBuf frames) {
+    boolean isConsumed = true;
+    try {
+      sendQueuedFrames();
+      if (frames != null && !sendFrames(frames)) {
+        // The limits count content, which can be a small part of a recycled buffer.
+        queueFrames(frames.capacity(frames.writerIndex()));
+        isConsumed = false;
+      }
+      updateUnsentBytes();
+    } catch (IOException | RuntimeException | Error e) {
+      reportFailure(e);
+    }
+    if (frames != null && isConsumed) {
+      LoopBuffers.getInstance().recycleBuffer(frames);
+    }
+  }
+
+  @Override
+  public void abortConnection() {
+    stopTransfers();
+    // A deregistered channel does not remove its handlers, which own the engine and a buffer.
+    channel.closeFuture().addListener(unused -> removeHandlers());
+    Sockets.abortChannel(channel);
+  }
+
+  @Override
+  public FileDescriptor fd() {
+    return socket;
+  }
+
+  @Override
+  public void handle(IoRegistration unused, IoEvent event) {
+    try {
+      if (blockedOutput != null) {
+        resumeOutput(blockedOutput);
+      }
+      if (!((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLOUT)) {
+        readInput(LoopBuffers.getInstance());
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      reportFailure(e);
+    }
+  }
+
+  /** Called when the event loop stops. */
+  @Override
+  public void close() {
+    reportFailure(new IOException("the event loop has stopped"));
+    abortConnection();
+  }
+
+  /** The descriptor of a closed socket may already be another file's. */
+  final boolean isUsable() {
+    return !isStopped && socket.isOpen();
+  }
+
+  private void updateEvents() {
+    if (registration != null) {
+      EpollIoOps events = EpollIoOps.EPOLLERR;
+      events = isInputPaused ? events : events.with(EpollIoOps.EPOLLIN);
+      registration.submit(blockedOutput == null ? events : events.with(EpollIoOps.EPOLLOUT));
+    }
+  }
+
+  private void updateUnsentBytes() {
+    long sizeBytes = queuedFrameBytes + (blockedOutput == null ? 0 : blockedOutput.capacity());
+    if (sizeBytes != unsentBytes) {
+      unsentBytes = sizeBytes;
+    }
+  }
+
+  private void stopTransfers() {
+    isStopped = true;
+    if (registration != null) {
+      registration.cancel();
+      registration = null;
+    }
+    if (blockedOutput != null) {
+      blockedOutput.release();
+      blockedOutput = null;
+    }
+    queuedFrames.forEach(ByteBuf::release);
+    queuedFrames.clear();
+    queuedFrameBytes = 0;
+    updateUnsentBytes();
+  }
+
+  private void removeHandlers() {
+    // The pipeline can still be on the stack, if it has just passed a message to the peer.
+    channel
+        .eventLoop()
+        .execute(() -> {
+          while (channel.pipeline().first() != null) {
+            channel.pipeline().removeFirst();
+          }
+        });
+  }
+
+  private void readInput(LoopBuffers buffers) throws IOException {
+    for (int count = 0; count < Sockets.MAX_READS_PER_ITERATION && isUsable(); count++) {
+      int sizeBytes = receiveInput(buffers);
+      if (sizeBytes < 0) {
+        throw FrameReader.createEndOfInput();
+      }
+
+      if (sizeBytes < LoopBuffers.TRANSFER_BYTES || isInputPaused) {
+        return;
+      }
+    }
+  }
+
+  private void resumeOutput(ByteBuf output) throws IOException {
+    ByteBuffer bytes = output.internalNioBuffer(output.readerIndex(), output.readableBytes());
+    output.skipBytes(socket.send(bytes, bytes.position(), bytes.limit()));
+    if (!output.isReadable()) {
+      blockedOutput = null;
+      output.release();
+      updateEvents();
+      sendQueuedFrames();
+      updateUnsentBytes();
+    }
+  }
+
+  private void sendQueuedFrames() throws IOException {
+    while (queuedFrameBytes > 0 && sendFrames(queuedFrames.element())) {
+      ByteBuf frames = queuedFrames.remove();
+      queuedFrameBytes -= frames.writerIndex() + BUFFER_OVERHEAD_BYTES;
+      frames.release();
+    }
+  }
+
+  /** Returns whether all of {@code frames} has been consumed; if not, the output is blocked. */
+  private boolean sendFrames(ByteBuf frames) throws IOException {
+    if (!isUsable()) {
+      throw FrameReader.createEndOfInput();
+    }
+    LoopBuffers buffers = LoopBuffers.getInstance();
+    while (blockedOutput == null) {
+      if (sendPart(frames, buffers)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes what the socket has left of {@code output}, and sends it before all else. */
+  final void keepUnsentOutput(ByteBuffer output) {
+    if (output.hasRemaining()) {
+      blockedOutput = Sockets.ALLOCATOR.directBuffer(output.remaining()).writeBytes(output);
+      updateEvents();
+    }
+  }
+
+  private void reportFailure(Throwable cause) {
+    if (!isStopped) {
+      stopTransfers();
+      listener.handleFailure(
+          cause instanceof SSLException ? TlsHandshake.createFailure(cause) : cause);
+    }
+  }
+}

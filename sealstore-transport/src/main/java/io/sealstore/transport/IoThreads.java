@@ -1,0 +1,66 @@
+package io.sealstore.transport;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that do the system calls and the encryption of a host's connections, if it has any.
+ */
+final class IoThreads {
+  private final EventLoop hostLoop;
+  private final List<IoThread> threads = new ArrayList<>();
+  private @Nullable IoThread nodeThread;
+  private List<IoThread> clientThreads = List.of();
+  private int minConnectionCount;
+  private int nextClientIndex;
+
+  IoThreads(EventLoop hostLoop) {
+    this.hostLoop = hostLoop;
+  }
+
+  void setNodeLoop(EventLoop loop) {
+    nodeThread = addThread(loop);
+  }
+
+  void setClientLoops(List<EventLoop> loops, int newMinConnectionCount) {
+    clientThreads = loops.stream().map(this::addThread).toList();
+    minConnectionCount = newMinConnectionCount;
+  }
+
+  /** Returns the thread of a new connection, or null for the host's own loop. */
+  @Nullable IoThread selectThread(boolean isClientConnection, int connectionCount) {
+    if (!isClientConnection) {
+      return nodeThread;
+    }
+    if (clientThreads.isEmpty() || connectionCount < minConnectionCount) {
+      return null;
+    }
+    nextClientIndex = (nextClientIndex + 1) % clientThreads.size();
+    return clientThreads.get(nextClientIndex);
+  }
+
+  /** Hands over the output of a batch. */
+  void publishTasks() {
+    for (int index = 0; index < threads.size(); index++) {
+      threads.get(index).ioExecutor().publishTasks();
+    }
+  }
+
+  /** Runs {@code task} on the host's loop once every thread has run its earlier tasks. */
+  void runAfterPendingTasks(Runnable task) {
+    Runnable chain = task;
+    for (IoThread thread : threads) {
+      Runnable next = chain;
+      chain = () -> thread.ioExecutor().execute(() -> thread.hostExecutor().execute(next));
+    }
+    chain.run();
+  }
+
+  private IoThread addThread(EventLoop loop) {
+    var thread = new IoThread(loop, hostLoop);
+    threads.add(thread);
+    return thread;
+  }
+}
