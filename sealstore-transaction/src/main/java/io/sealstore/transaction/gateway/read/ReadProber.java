@@ -7,7 +7,6 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Priority;
-import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -23,8 +22,6 @@ public final class ReadProber {
 
   private static final ReadRouter.ReadOptions OPTIONS =
       new ReadRouter.ReadOptions(/* sessionId= */ 0, Priority.NORMAL);
-  private static final SnapshotSelector SELECTOR =
-      new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
 
   /** Bounds the probes that wait in an outage. */
   private static final int MAX_PENDING_PROBES = 64;
@@ -90,10 +87,9 @@ public final class ReadProber {
           && shard.pendingCount < MAX_PENDING_PROBES) {
         shard.pendingCount++;
         shard.isAwaitingReply = true;
-        router.routeRead(
+        router.routeProbe(
             OPTIONS,
-            SELECTOR,
-            List.of(shard.key),
+            shard.key,
             reply -> {
               if (recordReply(shard, reply) && isTurn) {
                 latencyListener.accept(environment.getNanoTime() - dueNanos);

@@ -60,6 +60,23 @@ public final class ReadRouter {
     new KeyRead(context, options, selector, keys, onReply).startRead();
   }
 
+  /**
+   * Reads {@code key} after a barrier. Beside the barrier, a reader that has stopped replaying
+   * could answer.
+   */
+  void routeProbe(ReadOptions options, Key key, Consumer<ClientMessage> onReply) {
+    context
+        .barrier()
+        .requestBarrier(
+            offset ->
+                routeRead(
+                    options,
+                    new SnapshotSelector(Mode.AT_LEAST, Position.getSnapshotAt(offset), 0),
+                    List.of(key),
+                    onReply),
+            () -> onReply.accept(BARRIER_TIMEOUT));
+  }
+
   /** Passes a {@link CompareReply} or a {@link Refusal} to {@code onReply}. */
   public void routeComparison(
       ReadOptions options,
