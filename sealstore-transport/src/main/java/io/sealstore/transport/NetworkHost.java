@@ -10,6 +10,7 @@ import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -183,6 +184,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     if (isRunning) {
       var unused = eventLoop.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);
     }
+  }
+
+  @Override
+  public Worker createWorker(String name) {
+    return new ThreadWorker(this, name);
   }
 
   @Override

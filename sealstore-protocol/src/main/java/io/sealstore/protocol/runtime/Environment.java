@@ -151,6 +151,11 @@ public final class Environment {
     scheduler.schedule(delayNanos, task);
   }
 
+  /** Returns a new worker, whose thread has {@code name} and ends with the incarnation. */
+  public Worker createWorker(String name) {
+    return scheduler.createWorker(name);
+  }
+
   /** Runs {@code task} every {@code intervalNanos} until the incarnation ends. */
   public void scheduleRepeatedly(long intervalNanos, Runnable task) {
     schedule(

@@ -10,4 +10,19 @@ public interface Scheduler {
 
   /** Runs {@code task} as an event of this state machine after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
+
+  /** A host without threads, such as the simulator, runs a worker's tasks between its events. */
+  default Worker createWorker(String name) {
+    return new Worker() {
+      @Override
+      public void submitTask(Runnable task) {
+        schedule(0, task);
+      }
+
+      @Override
+      public void postEvent(Runnable event) {
+        schedule(0, event);
+      }
+    };
+  }
 }

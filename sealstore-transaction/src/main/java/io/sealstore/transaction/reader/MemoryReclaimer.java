@@ -26,6 +26,7 @@ final class MemoryReclaimer {
   private final Supplier<ShardState> currentState;
   private final BooleanSupplier isServing;
   private final OnDemandTimer stepTimer;
+  private boolean isStoreFull;
 
   MemoryReclaimer(
       Environment environment,
@@ -46,9 +47,19 @@ final class MemoryReclaimer {
   boolean isMemoryFull() {
     ShardState state = currentState.get();
     return state.hasServed()
-        && (state.getReplayer().getCounterMemoryBytes() > settings.counterLimitBytes()
-            || (exceedsLimit(state.getStore())
-                && !state.getStore().hasVersionsOverwrittenBy(state.getCatchUpSnapshot())));
+        && (isStoreFull
+            || state.getReplayer().getCounterMemoryBytes() > settings.counterLimitBytes());
+  }
+
+  /** Updates {@link #isMemoryFull} before the result of any later query of the store. */
+  void measureStore() {
+    ShardState state = currentState.get();
+    RecordStore store = state.getStore();
+    long catchUpSnapshot = state.getCatchUpSnapshot();
+    store.submitQuery(
+        /* recordCount= */ 0,
+        () -> exceedsLimit(store) && !store.hasVersionsOverwrittenBy(catchUpSnapshot),
+        isFull -> isStoreFull = isFull);
   }
 
   private boolean exceedsLimit(RecordStore store) {
@@ -76,8 +87,15 @@ final class MemoryReclaimer {
   }
 
   private void runStep() {
-    if (currentState.get().getStore().reclaimMemory()) {
-      stepTimer.arm(Timing.STEP_DELAY_NANOS);
-    }
+    RecordStore store = currentState.get().getStore();
+    store.submitQuery(
+        /* recordCount= */ 0,
+        store::reclaimMemory,
+        hasMoreWork -> {
+          if (hasMoreWork) {
+            stepTimer.arm(Timing.STEP_DELAY_NANOS);
+          }
+        });
+    measureStore();
   }
 }

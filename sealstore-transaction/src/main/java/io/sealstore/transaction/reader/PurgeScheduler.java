@@ -93,9 +93,9 @@ final class PurgeScheduler {
     environment.addDisconnectHandler(this::handleDisconnect);
   }
 
-  /** Returns a lower bound of the log times at which the stored records can be purged. */
-  long findDueMillis(RecordStore store) {
-    long dueMillis = Math.min(store.findDueMillis(), version1Scan.getDueMillis());
+  /** As {@link RecordStore#findDueMillis}, for the records that are not in the store's queue. */
+  long findDueMillis() {
+    long dueMillis = version1Scan.getDueMillis();
     for (Purge purge : purgesByRequestId.values()) {
       dueMillis = Math.min(dueMillis, purge.dueMillis);
     }

@@ -6,6 +6,7 @@ import static io.sealstore.transaction.store.RecordStore.ROW_OVERHEAD_BYTES;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
@@ -23,10 +24,10 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TableRow;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.store.ConditionCheck;
+import io.sealstore.transaction.store.CorruptRecordException;
 import io.sealstore.transaction.store.ReadCost;
 import io.sealstore.transaction.store.ReadSetCheck;
 import io.sealstore.transaction.store.RecordCursor;
@@ -41,7 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the reply, bounded in size and in steps, to a request at a readable snapshot. */
+/** Computes the reply to a request, bounded in size and in steps. */
 final class ReadExecutor {
   /** Enough for the CPU's outstanding misses, and few enough to stay in its first-level cache. */
   static final int PREFETCH_KEY_COUNT = 64;
@@ -81,38 +82,56 @@ final class ReadExecutor {
         metrics.getCounter("reader_comparisons", "Lists of conditions compared");
   }
 
-  /** Adds the keys that are worth prefetching for {@link #tryCheapRequest} to {@code keys}. */
-  static void addCheapKeys(ReadQuery query, List<Key> keys) {
-    if (query.request() instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT) {
-      for (int index = 0; index < read.keys().size(); index++) {
-        keys.add(read.keys().get(index));
-      }
-    } else if (query.request() instanceof CompareQuery compare
-        && compare.conditions().size() <= PREFETCH_KEY_COUNT) {
-      for (int index = 0; index < compare.conditions().size(); index++) {
-        keys.add(compare.conditions().get(index).key());
-      }
-    }
-  }
-
-  /** Returns null, after few steps, unless {@code query} is about as cheap as a point read. */
-  @Nullable ClientMessage tryCheapRequest(ShardState state, ReadQuery query, long snapshot) {
-    if (query.request() instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT) {
-      return tryCheapRead(state.getStore(), read, snapshot);
-    }
-    if (query.comparison() != null) {
-      return compareConditions(state.getStore(), query, snapshot, CHEAP_STEP_COUNT);
-    }
-    return query.request() instanceof ValidateRequest validate
-            && query.refresh() == null
-            && validate.reads().ranges().isEmpty()
-            && validate.reads().keyHashes().length <= PREFETCH_KEY_COUNT
-        ? validateReads(state, validate)
-        : null;
+  /**
+   * Runs as a query of the store, which has applied {@code appliedSnapshot}. Returns null, after
+   * few steps, unless {@code query} is about as cheap as a point read.
+   */
+  @Nullable ClientMessage tryCheapRequest(ShardState state, ReadQuery query, long appliedSnapshot) {
+    return executeOrRefuse(
+        state, query, query.selectSnapshot(appliedSnapshot), /* isCheap= */ true);
   }
 
   /** Runs {@code query} for at most a page. Returns null if it needs a further call. */
-  @Nullable ClientMessage executeRequest(ShardState state, ReadQuery query, long snapshot) {
+  @Nullable ClientMessage executePage(ShardState state, ReadQuery query) {
+    return executeOrRefuse(
+        state, query, query.selectSnapshot(state.getAppliedSnapshot()), /* isCheap= */ false);
+  }
+
+  ValidateReply validateReads(ShardState state, ValidateRequest request) {
+    validationCounter.increment();
+    Outcome outcome = state.getReplayer().validateReads(request.snapshot(), request.reads());
+    return new ValidateReply(request.requestId(), state.getAppliedSnapshot(), outcome);
+  }
+
+  private @Nullable ClientMessage executeOrRefuse(
+      ShardState state, ReadQuery query, long snapshot, boolean isCheap) {
+    long requestId = query.request().requestId();
+    long horizon = state.getStore().getHorizon();
+    if (snapshot < horizon) {
+      return new Refusal(
+          requestId,
+          Refusal.Reason.SNAPSHOT_TOO_OLD,
+          "snapshot=" + new Position(snapshot) + " is below horizon=" + new Position(horizon));
+    }
+    try {
+      return isCheap
+          ? runCheapRequest(state.getStore(), query, snapshot)
+          : runPage(state, query, snapshot);
+    } catch (CorruptRecordException e) {
+      state.markCorrupt();
+      return new Refusal(
+          requestId, Refusal.Reason.UNAVAILABLE, "the reader reloads, because " + e.getMessage());
+    }
+  }
+
+  private @Nullable ClientMessage runCheapRequest(
+      RecordStore store, ReadQuery query, long snapshot) {
+    return query.request() instanceof ReadRequest read
+        ? tryCheapRead(store, read, snapshot)
+        : compareConditions(store, query, snapshot, CHEAP_STEP_COUNT);
+  }
+
+  private @Nullable ClientMessage runPage(ShardState state, ReadQuery query, long snapshot) {
     RecordStore store = state.getStore();
     store.getReadCost().addSteps(REQUEST_STEP_COUNT);
     ReadSetCheck refresh = query.refresh();
@@ -127,18 +146,16 @@ final class ReadExecutor {
       case CompareQuery _ -> compareConditions(store, query, snapshot, PAGE_STEP_COUNT);
       case ScanRequest scan -> scanPartition(store, scan, snapshot);
       case TableScanRequest scan -> scanTable(store, scan, snapshot);
-      case ValidateRequest validate -> validateReads(state, validate);
+      case ValidateRequest validate -> validateManyReads(state, validate);
       default -> throw new IllegalArgumentException("query=" + query + " is not a read");
     };
   }
 
-  private ValidateReply validateReads(ShardState state, ValidateRequest request) {
-    validationCounter.increment();
-    ReadSet reads = request.reads();
-    Outcome outcome = state.getReplayer().validateReads(request.snapshot(), reads);
-    long stepCount = (long) ROW_STEP_COUNT * reads.getCount();
+  private ValidateReply validateManyReads(ShardState state, ValidateRequest request) {
+    ValidateReply reply = validateReads(state, request);
+    long stepCount = (long) ROW_STEP_COUNT * request.reads().getCount();
     state.getStore().getReadCost().addSteps(stepCount + state.getReplayer().getRangeStepCount());
-    return new ValidateReply(request.requestId(), state.getAppliedSnapshot(), outcome);
+    return reply;
   }
 
   private @Nullable ReadReply tryCheapRead(RecordStore store, ReadRequest request, long snapshot) {

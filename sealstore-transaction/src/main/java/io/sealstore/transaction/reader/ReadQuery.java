@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.ReadSetCheck;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,18 @@ record ReadQuery(
   /** Selects the snapshot that is applied when the request runs. */
   static final long NEWEST = Long.MAX_VALUE;
 
-  long selectSnapshot(ShardState state) {
+  long selectSnapshot(long appliedSnapshot) {
     if (comparison != null && comparison.getSnapshot() != ConditionCheck.NO_SNAPSHOT) {
       return comparison.getSnapshot();
     }
-    return exactSnapshot == NEWEST ? state.getAppliedSnapshot() : exactSnapshot;
+    return exactSnapshot == NEWEST ? appliedSnapshot : exactSnapshot;
+  }
+
+  /** Returns whether this validates a few keys, which needs only the tables of replay. */
+  boolean isCheapValidation() {
+    return request instanceof ValidateRequest validate
+        && refresh == null
+        && validate.reads().ranges().isEmpty()
+        && validate.reads().keyHashes().length <= ReadExecutor.PREFETCH_KEY_COUNT;
   }
 }

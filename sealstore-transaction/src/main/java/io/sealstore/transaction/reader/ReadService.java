@@ -2,6 +2,7 @@ package io.sealstore.transaction.reader;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
@@ -31,9 +32,8 @@ import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import io.sealstore.transaction.replay.OmittedPositions;
 import io.sealstore.transaction.store.ConditionCheck;
-import io.sealstore.transaction.store.CorruptRecordException;
 import io.sealstore.transaction.store.ReadSetCheck;
-import java.util.ArrayList;
+import io.sealstore.transaction.store.RecordStore;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -43,8 +43,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits reads, holds each until its snapshot is applied, and answers or refuses it: a cheap one at
- * once, and any other through the {@link FairScheduler}.
+ * Admits reads, holds each until its snapshot is applied, and answers or refuses it: cheap ones in
+ * batches, as queries of the store, and any other through the {@link FairScheduler}.
  */
 final class ReadService {
 
@@ -59,7 +59,7 @@ final class ReadService {
   private final FairScheduler<Waiter<ReadQuery>> scheduler;
   private final Counter scheduledCounter;
   private final Map<Reason, Counter> refusalCounters = new EnumMap<>(Reason.class);
-  private final List<Key> prefetchedKeys = new ArrayList<>();
+  private final OnDemandTimer flushTimer;
 
   ReadService(
       Environment environment, ReaderSettings settings, Shard shard, ReadExecutor executor) {
@@ -69,6 +69,7 @@ final class ReadService {
     this.executor = executor;
     this.queue = new RequestQueue<>(environment, maxQueuedBytes, this::handleTimeout);
     this.scheduler = new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
+    this.flushTimer = new OnDemandTimer(environment, () -> {});
     this.scheduledCounter =
         environment
             .getMetrics()
@@ -94,21 +95,26 @@ final class ReadService {
     if (waiters.isEmpty() && scheduler.isEmpty()) {
       return;
     }
-    boolean isFenced = state.getReplayer().isFenced();
-    int prefetchedEnd = 0;
+    long appliedSnapshot = state.getAppliedSnapshot();
+    var batch = new ReadBatch();
     for (int index = 0; index < waiters.size(); index++) {
-      if (index == prefetchedEnd) {
-        prefetchedEnd = prefetchRecords(state, waiters, index);
-      }
       Waiter<ReadQuery> waiter = waiters.get(index);
-      if (!tryAnswerRequest(state, waiter, isFenced, /* isScheduled= */ false)) {
+      if (!checkRequest(state, waiter)) {
+        continue;
+      }
+      if (waiter.request.isCheapValidation()) {
+        sendReply(
+            waiter.peer, executor.validateReads(state, (ValidateRequest) waiter.request.request()));
+      } else if (!batch.tryAddRequest(waiter)) {
         scheduleRequest(waiter);
+      } else if (batch.isFull()) {
+        submitBatch(state, batch, appliedSnapshot);
+        batch = new ReadBatch();
       }
     }
+    submitBatch(state, batch, appliedSnapshot);
     if (!scheduler.isEmpty()) {
-      scheduler.runRequests(
-          state.getStore().getReadCost(),
-          waiter -> tryAnswerRequest(state, waiter, isFenced, /* isScheduled= */ true));
+      scheduler.runRequests(state.getStore().getReadCost(), waiter -> tryAnswerPage(state, waiter));
     }
   }
 
@@ -222,77 +228,77 @@ final class ReadService {
     }
   }
 
-  /** Returns the index after the last request whose keys it prefetched. */
-  private int prefetchRecords(ShardState state, List<Waiter<ReadQuery>> waiters, int startIndex) {
-    prefetchedKeys.clear();
-    int index = startIndex;
-    for (;
-        index < waiters.size() && prefetchedKeys.size() < ReadExecutor.PREFETCH_KEY_COUNT;
-        index++) {
-      ReadExecutor.addCheapKeys(waiters.get(index).request, prefetchedKeys);
+  private void submitBatch(ShardState state, ReadBatch batch, long appliedSnapshot) {
+    if (batch.isEmpty()) {
+      return;
     }
-    state.getStore().prefetchRecords(prefetchedKeys);
-    return index;
+    RecordStore store = state.getStore();
+    store.submitQuery(
+        batch.getKeyCount(),
+        () ->
+            batch.executeRequests(
+                store, query -> executor.tryCheapRequest(state, query, appliedSnapshot)),
+        executed -> executed.forEachResult(this::handleCheapResult));
+    store.deliverResults(); // Bounds the replies that no connection counts yet.
   }
 
-  /** Returns false if the request needs the scheduler or, if {@code isScheduled}, another page. */
-  private boolean tryAnswerRequest(
-      ShardState state, Waiter<ReadQuery> waiter, boolean isFenced, boolean isScheduled) {
-    Peer peer = waiter.peer;
+  private void handleCheapResult(Waiter<ReadQuery> waiter, @Nullable ClientMessage reply) {
+    if (reply == null) {
+      scheduleRequest(waiter);
+      flushTimer.arm(0);
+    } else if (checkConnection(waiter)) {
+      sendReply(waiter.peer, reply);
+    }
+  }
+
+  /** Returns false if the request needs another page. */
+  private boolean tryAnswerPage(ShardState state, Waiter<ReadQuery> waiter) {
+    if (!checkRequest(state, waiter)) {
+      return true;
+    }
+    ClientMessage reply = executor.executePage(state, waiter.request);
+    if (reply != null) {
+      sendReply(waiter.peer, reply);
+    }
+    return reply != null;
+  }
+
+  /** Refuses the request and returns false if the log or its connection forbids an answer. */
+  private boolean checkRequest(ShardState state, Waiter<ReadQuery> waiter) {
     ClientMessage request = waiter.request.request();
-    long snapshot = waiter.request.selectSnapshot(state);
-    long horizon = state.getStore().getHorizon();
+    if (state.getReplayer().isFenced() && !isSnapshotSelection(request)) {
+      refuseRequest(waiter.peer, request, Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL);
+      return false;
+    }
     long callerPosition = getCallerPosition(request);
     long omittedStart =
         callerPosition == 0
             ? 0
             : OmittedPositions.findRangeStart(state.getReplayer()::getCounterValue, callerPosition);
-    if (isFenced && !isSnapshotSelection(request)) {
-      refuseRequest(peer, request, Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL);
-    } else if (omittedStart != 0) {
+    if (omittedStart != 0) {
       refuseRequest(
-          peer,
+          waiter.peer,
           request,
           Reason.INVALID_REQUEST,
           "minimumPosition="
               + callerPosition
               + " is not in this cluster, which was restored from a backup through position="
               + (omittedStart - 1));
-    } else if (peer.getQueuedBytes() >= maxQueuedBytes) {
-      refuseRequest(
-          peer,
-          request,
-          Reason.OVERLOADED,
-          "the reader's unsent replies reached maxQueuedBytes=" + maxQueuedBytes);
-    } else if (snapshot < horizon) {
-      refuseRequest(
-          peer,
-          request,
-          Reason.SNAPSHOT_TOO_OLD,
-          "snapshot=" + new Position(snapshot) + " is below horizon=" + new Position(horizon));
-    } else {
-      ClientMessage reply = executeRequest(state, waiter.request, snapshot, isScheduled);
-      if (reply == null) {
-        return false;
-      }
-      sendReply(peer, reply);
+      return false;
     }
-    return true;
+    return checkConnection(waiter);
   }
 
-  private @Nullable ClientMessage executeRequest(
-      ShardState state, ReadQuery query, long snapshot, boolean isScheduled) {
-    try {
-      return isScheduled
-          ? executor.executeRequest(state, query, snapshot)
-          : executor.tryCheapRequest(state, query, snapshot);
-    } catch (CorruptRecordException e) {
-      state.markCorrupt();
-      return new Refusal(
-          query.request().requestId(),
-          Reason.UNAVAILABLE,
-          "the reader reloads, because " + e.getMessage());
+  private boolean checkConnection(Waiter<ReadQuery> waiter) {
+    boolean hasCapacity = waiter.peer.getQueuedBytes() < maxQueuedBytes;
+    if (!hasCapacity) {
+      refuseRequest(
+          waiter.peer,
+          waiter.request.request(),
+          Reason.OVERLOADED,
+          "the reader's unsent replies reached maxQueuedBytes=" + maxQueuedBytes);
     }
+    return hasCapacity;
   }
 
   private void scheduleRequest(Waiter<ReadQuery> waiter) {

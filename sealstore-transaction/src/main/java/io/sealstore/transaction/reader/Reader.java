@@ -13,9 +13,11 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.Checkpoints;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * The reader role: replays the released log into the records of one shard, sends verdicts to the
  * gateways and serves snapshot reads.
  *
- * <p>Reads are answered only between entries, and an exception during replay ends the incarnation,
- * so no reply reflects part of an entry (rule 8).
+ * <p>The event loop replays, and the store's worker applies the writes and runs cheap reads. Reads
+ * run only between entries, and an exception during replay ends the incarnation, so no reply
+ * reflects part of an entry (rule 8).
  */
 public final class Reader {
   private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
@@ -33,6 +36,7 @@ public final class Reader {
   private final Environment environment;
   private final ReaderSettings settings;
   private final Shard shard;
+  private final Worker storeWorker;
 
   private final LagMonitor lagMonitor;
   private final ReadService reads;
@@ -57,6 +61,7 @@ public final class Reader {
     this.settings = settings;
     this.shard = Shard.of(context);
     context.health().readerBuckets = shard.buckets();
+    this.storeWorker = environment.createWorker("store");
     this.state = createEmptyState();
     var retention = new SnapshotRetention(settings.snapshotRetentionNanos());
     this.lagMonitor = new LagMonitor(environment);
@@ -107,27 +112,34 @@ public final class Reader {
     return state;
   }
 
+  /** A stopping reader still answers what is in flight, while the gateways turn to others. */
   private void handlePoll(Peer gateway) {
     purges.recordPoll(gateway);
-    ReaderProgress progress = createProgress();
-    purgeLagMillis = Math.max(0, progress.logTimeMillis() - progress.dueMillis());
-    gateway.send(progress);
-  }
-
-  /** A stopping reader still answers what is in flight, while the gateways turn to others. */
-  private ReaderProgress createProgress() {
-    return new ReaderProgress(
-        state.getAppliedSnapshot(),
-        isServing && !context.health().isStopping,
-        memory.isMemoryFull(),
-        shard.buckets(),
-        state.getStore().getLogTime().millis(),
-        purges.findDueMillis(state.getStore()));
+    long snapshot = state.getAppliedSnapshot();
+    boolean isAvailable = isServing && !context.health().isStopping;
+    long logTimeMillis = state.getReplayer().getLogTime().millis();
+    long purgeDueMillis = purges.findDueMillis();
+    memory.measureStore();
+    RecordStore store = state.getStore();
+    store.submitQuery(
+        /* recordCount= */ 0,
+        () -> Math.min(purgeDueMillis, store.findDueMillis()),
+        dueMillis -> {
+          purgeLagMillis = Math.max(0, logTimeMillis - dueMillis);
+          gateway.send(
+              new ReaderProgress(
+                  snapshot,
+                  isAvailable,
+                  memory.isMemoryFull(),
+                  shard.buckets(),
+                  logTimeMillis,
+                  dueMillis));
+        });
   }
 
   private ShardState createEmptyState() {
     var replayer = new Replayer(settings.replayFormat(), shard.buckets(), environment.getMetrics());
-    return new ShardState(settings, shard.buckets(), replayer);
+    return new ShardState(settings, shard.buckets(), replayer, storeWorker);
   }
 
   /** Discards everything that was derived from the log and derives it again. */
@@ -137,6 +149,8 @@ public final class Reader {
   }
 
   private void discardState() {
+    state.getStore().flushWrites();
+    state.getStore().deliverResults();
     tailer.stop();
     checkpoints.releaseState();
     purges.discardPurges();
@@ -161,7 +175,6 @@ public final class Reader {
     context.health().appliedOffset = appliedOffset;
     context.health().logTimeMillis = state.getReplayer().getLogTime().millis();
     context.health().isReaderServing = isServing;
-    context.health().isMemoryFull = memory.isMemoryFull() || memoryGuard.isStopped();
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
       state.recordServing();
@@ -172,6 +185,8 @@ public final class Reader {
     } else {
       reads.refuseRequests();
     }
+    state.getStore().completeOperations();
+    context.health().isMemoryFull = memory.isMemoryFull() || memoryGuard.isStopped();
     if (state.isCorrupt()) {
       auditor.reportCorruptRecords();
     }

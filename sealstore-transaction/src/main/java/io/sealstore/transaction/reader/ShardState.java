@@ -2,6 +2,7 @@ package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.replay.Replayer;
@@ -20,17 +21,19 @@ final class ShardState implements AutoCloseable {
   /** Rings, indexed by offset. */
   private final long[] verdictDigests;
 
+  /** The store's tasks write this one. */
   private final long[] recordDigests;
-  private boolean isCorrupt;
+
+  private volatile boolean isCorrupt;
   private long appliedOffset;
   private long firstReadableOffset = Long.MAX_VALUE;
   private long firstServedSnapshot = Long.MAX_VALUE;
 
   /** Creates an empty state, which is unreadable until {@link #finishRestore}. */
-  ShardState(ReaderSettings settings, BucketRange buckets, Replayer replayer) {
+  ShardState(ReaderSettings settings, BucketRange buckets, Replayer replayer, Worker worker) {
     this.buckets = buckets;
     this.replayer = replayer;
-    this.store = new RecordStore(settings.store());
+    this.store = new RecordStore(settings.store(), worker);
     this.verdictDigests = new long[settings.digestHistorySize()];
     this.recordDigests = new long[settings.digestHistorySize()];
   }
@@ -73,6 +76,7 @@ final class ShardState implements AutoCloseable {
     return appliedOffset >= firstReadableOffset;
   }
 
+  /** A query of the store may call this. */
   void markCorrupt() {
     isCorrupt = true;
   }
@@ -99,7 +103,6 @@ final class ShardState implements AutoCloseable {
     checkNextOffset(offset);
     boolean wasFenced = replayer.isFenced();
     replayer.applyBatch(offset, entry, store);
-    store.flushWrites();
     EntryVerdicts verdicts = replayer.collectVerdicts();
     if (verdicts != null) {
       history.addVerdicts(verdicts);
@@ -134,6 +137,7 @@ final class ShardState implements AutoCloseable {
         || offset <= appliedOffset - verdictDigests.length) {
       return null;
     }
+    store.flushWrites();
     int index = (int) (offset % verdictDigests.length);
     return new StateDigests(offset, buckets, verdictDigests[index], recordDigests[index]);
   }
@@ -154,6 +158,6 @@ final class ShardState implements AutoCloseable {
     appliedOffset = offset;
     int index = (int) (offset % verdictDigests.length);
     verdictDigests[index] = replayer.getDigest();
-    recordDigests[index] = store.getDigest();
+    store.submitTask(() -> recordDigests[index] = store.getDigest());
   }
 }

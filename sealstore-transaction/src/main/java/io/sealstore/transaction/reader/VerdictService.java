@@ -93,7 +93,7 @@ final class VerdictService {
             waiter.request.requestId(),
             readerId,
             state.getAppliedSnapshot(),
-            state.getStore().getLogTime().millis(),
+            state.getReplayer().getLogTime().millis(),
             firstOffset,
             firstClusterOffset,
             range));

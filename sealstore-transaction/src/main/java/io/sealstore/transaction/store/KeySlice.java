@@ -43,14 +43,6 @@ final class KeySlice {
     partitionHash = KeyHashes.hashPartition(source, offset, prefixSize);
   }
 
-  /** As {@link #wrapPrefix}, without hashing the prefix again. */
-  void sharePrefix(KeySlice other) {
-    bytes = other.bytes;
-    prefixOffset = other.prefixOffset;
-    prefixSize = other.prefixSize;
-    partitionHash = other.partitionHash;
-  }
-
   KeySlice setSortKey(int offset, int size) {
     sortKeyOffset = offset;
     sortKeySize = size;

@@ -5,20 +5,23 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
-import io.sealstore.transaction.store.RecordWriter.Operation;
+import io.sealstore.transaction.store.WriteBatch.Kind;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A single-threaded multi-version map from keys to values, outside the heap. A write overwrites the
- * record in place and moves the old version to a bounded undo log. Every snapshot at or above the
- * {@linkplain #getHorizon horizon} is readable, and a read below it throws. A read of a record that
- * has changed in memory throws {@link CorruptRecordException}.
+ * A multi-version map from keys to values, outside the heap. A write overwrites the record in place
+ * and moves the old version to a bounded undo log. Every snapshot at or above the {@linkplain
+ * #getHorizon horizon} is readable, and a read below it throws. A read of a record that has changed
+ * in memory throws {@link CorruptRecordException}.
  *
  * <p>A record is absent at the snapshots whose log time has reached its expiry time. It stays
  * stored, and so in digests, totals and checkpoints, until the log removes it (rule 13).
@@ -26,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A write takes a key's prefix, its sort key and a value as parts of an array, which must not
  * change until {@link #flushWrites} or a read. The positions of puts and deletes must not decrease,
  * but they may be below the versions of restored records.
+ *
+ * <p>One thread, the owner, calls all methods. Writes and {@linkplain #submitQuery queries} may run
+ * later, on a worker. Every other call first waits for them, so each has the result that it would
+ * have on a single thread.
  */
 public final class RecordStore implements MutationSink, AutoCloseable {
   /** What a row counts towards a reply's size beyond its key and value. */
@@ -46,13 +53,20 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final ExpiryQueue expiries;
   private final LogTimeHistory timeHistory = new LogTimeHistory();
   private final RecordWriter writer;
+  private final OperationQueue operations;
+  private final WriteBuffer writeBuffer;
   private final ReadCost readCost = new ReadCost();
   private final KeySlice readKey = new KeySlice();
   private final LongList readLocators = new LongList();
   private long lastPosition = 1;
   private boolean isClosed;
 
+  /** Creates a store that uses only the caller's thread. */
   public RecordStore(StoreSettings settings) {
+    this(settings, Worker.DIRECT);
+  }
+
+  public RecordStore(StoreSettings settings, Worker worker) {
     pool = new PagePool(settings);
     recordAllocator = new SlabAllocator(pool);
     indexAllocator = new SlabAllocator(pool);
@@ -61,6 +75,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     undoLog = new UndoLog(new SlabAllocator(pool), index, readCost, settings.maxUndoBytes());
     expiries = new ExpiryQueue(indexAllocator, index);
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
+    operations = new OperationQueue(worker, settings.workerRecordCount());
+    writeBuffer = new WriteBuffer(operations, writer);
   }
 
   /** Returns what one record adds to {@link #getDigest}. */
@@ -86,11 +102,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     lastPosition = position;
     checkOpen();
     boolean isDelete = valueSize < 0;
-    writer.addWrite(
+    writeBuffer.addWrite(
         switch (valueSize) {
-          case DELETE -> Operation.DELETE;
-          case EXPIRE -> Operation.PURGE;
-          default -> Operation.PUT;
+          case DELETE -> Kind.DELETE;
+          case EXPIRE -> Kind.PURGE;
+          default -> Kind.PUT;
         },
         bytes,
         prefixOffset,
@@ -104,16 +120,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   @Override
   public void setLogTime(long position, LogTime time) {
-    flushWrites();
-    timeHistory.addChange(position, time);
-    expiries.setLogTime(time);
-    if (timeHistory.getSizeBytes() > MAX_TIME_HISTORY_BYTES) {
-      discardSnapshotsBelow(timeHistory.proposeHorizon());
-    }
+    submitTask(() -> applyLogTime(position, time));
   }
 
   /** Returns the log time of the newest snapshot. */
   public LogTime getLogTime() {
+    flushWrites();
     return timeHistory.getLatestTime();
   }
 
@@ -134,8 +146,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       throw new IllegalArgumentException("version=" + version + " is not positive");
     }
     checkOpen();
-    writer.addWrite(
-        Operation.RESTORE,
+    writeBuffer.addWrite(
+        Kind.RESTORE,
         source,
         prefixOffset,
         sortKeyOffset,
@@ -151,13 +163,51 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * include them.
    */
   public void skipMutationsThrough(BucketRange buckets, long snapshot) {
+    flushWrites();
     writer.skipWritesThrough(buckets, snapshot);
   }
 
-  /** Applies the buffered writes. */
+  /** Returns once all writes, tasks and queries have run. */
   public void flushWrites() {
-    checkOpen();
-    writer.flushWrites();
+    if (!operations.isInOperation()) {
+      checkOpen();
+      writeBuffer.submitWrites();
+      operations.waitForOperations();
+    }
+  }
+
+  /**
+   * Runs {@code task} between the earlier and the later writes, possibly on the worker. It may call
+   * any method that submits nothing.
+   */
+  public void submitTask(Runnable task) {
+    submitOperation(/* recordCount= */ 0, task);
+  }
+
+  /**
+   * As {@link #submitTask}, for a {@code query} that reads about {@code recordCount} records.
+   * {@code onResult} runs on the owner's thread, in or after the next {@link #completeOperations}.
+   */
+  public <T> void submitQuery(int recordCount, Supplier<T> query, Consumer<T> onResult) {
+    submitOperation(
+        recordCount,
+        () -> {
+          T result = query.get();
+          operations.addCallback(() -> onResult.accept(result));
+        });
+  }
+
+  /**
+   * Makes everything that was submitted complete, now or on the worker. It does not wait for that.
+   */
+  public void completeOperations() {
+    writeBuffer.submitWrites();
+    operations.runUnlessDelegated();
+  }
+
+  /** Passes on the results of the queries that have run. */
+  public void deliverResults() {
+    operations.runCallbacks();
   }
 
   /** Returns the lowest readable snapshot. */
@@ -175,6 +225,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** Bounds the overwritten versions further than {@link StoreSettings#maxUndoBytes} does. */
   public void setUndoLimit(long limitBytes) {
+    flushWrites();
     undoLog.setSizeLimit(limitBytes);
   }
 
@@ -199,12 +250,13 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** Returns whether memory still holds versions that were overwritten by {@code snapshot}. */
   public boolean hasVersionsOverwrittenBy(long snapshot) {
+    flushWrites();
     return undoLog.hasSegmentThrough(snapshot);
   }
 
   /** Loads the records of {@code keys} into the CPU cache. Best with 16 to 256 keys. */
   public void prefetchRecords(List<Key> keys) {
-    checkOpen();
+    flushWrites();
     readLocators.size = 0;
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
       readLocators.add(RecordIndex.getLocator(keys.get(keyIndex)));
@@ -287,6 +339,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** Returns the counter of the work of all reads. */
   public ReadCost getReadCost() {
+    flushWrites();
     return readCost;
   }
 
@@ -318,8 +371,9 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return record != NULL && Records.getVersion(record) == dueRecord.version();
   }
 
-  /** Returns the number of stored records with an expiry time, without the buffered writes. */
+  /** Returns the number of stored records with an expiry time. */
   public long getExpiringRecordCount() {
+    flushWrites();
     return expiries.getRecordCount();
   }
 
@@ -329,28 +383,33 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return totals.getDigest();
   }
 
-  /** Returns the number of stored records, without the buffered writes. */
+  /** Returns the number of stored records. */
   public long getRecordCount() {
+    flushWrites();
     return totals.getRecordCount();
   }
 
-  /** Returns the size of the stored records' keys and values, without the buffered writes. */
+  /** Returns the size of the stored records' keys and values. */
   public long getDataBytes() {
+    flushWrites();
     return totals.getDataBytes();
   }
 
   /** As {@link #getRecordCount()}, for one bucket. */
   public long getBucketRecordCount(int bucket) {
+    flushWrites();
     return totals.getBucketRecordCount(bucket);
   }
 
   /** As {@link #getDataBytes()}, for one bucket and with the expiry times. */
   public long getBucketDataBytes(int bucket) {
+    flushWrites();
     return totals.getBucketDataBytes(bucket);
   }
 
   /** Returns the size of the overwritten versions that are retained. */
   public long getUndoBytes() {
+    flushWrites();
     return undoLog.getSizeBytes();
   }
 
@@ -359,6 +418,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * tombstones of absent records count toward {@link #getUndoBytes} instead.
    */
   public long getUsedBytes() {
+    flushWrites();
     return recordAllocator.getAllocatedBytes()
         + indexAllocator.getAllocatedBytes()
         + compactor.getExcessBytes()
@@ -367,25 +427,30 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** Returns the native memory in use, including indexes, undo log and free blocks. */
   public long getMemoryBytes() {
+    flushWrites();
     return pool.getMemoryBytes();
   }
 
   /** Frees the native memory. Later reads and writes throw. */
   @Override
   public void close() {
+    operations.discardOperations();
     isClosed = true;
     pool.close();
   }
 
   RecordIndex getIndex() {
+    flushWrites();
     return index;
   }
 
   SlabAllocator getRecordAllocator() {
+    flushWrites();
     return recordAllocator;
   }
 
   UndoLog getUndoLog() {
+    flushWrites();
     return undoLog;
   }
 
@@ -397,12 +462,27 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   }
 
   LogTimeHistory getTimeHistory() {
+    flushWrites();
     return timeHistory;
   }
 
   /** Returns a view of {@code key} that is valid until the next point read. */
   KeySlice wrapReadKey(Key key) {
     return readKey.wrapKey(key);
+  }
+
+  private void applyLogTime(long position, LogTime time) {
+    timeHistory.addChange(position, time);
+    expiries.setLogTime(time);
+    if (timeHistory.getSizeBytes() > MAX_TIME_HISTORY_BYTES) {
+      discardSnapshotsBelow(timeHistory.proposeHorizon());
+    }
+  }
+
+  private void submitOperation(int recordCount, Runnable task) {
+    checkOpen();
+    writeBuffer.submitWrites();
+    operations.submitOperation(recordCount, task);
   }
 
   private void checkOpen() {

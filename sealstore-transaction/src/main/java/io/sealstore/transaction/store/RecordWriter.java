@@ -4,45 +4,18 @@ import static io.sealstore.protocol.transaction.Mutation.NO_EXPIRY;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
-import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.transaction.store.WriteBatch.Kind;
+import io.sealstore.transaction.store.WriteBatch.Write;
 import java.util.Arrays;
-import java.util.Objects;
 
-/**
- * Buffers writes and applies them in order, a batch at a time so that their cache misses overlap.
- */
+/** Applies writes to the records, their indexes, the undo log and the totals. */
 final class RecordWriter {
-  /** What a write does. */
-  enum Operation {
-    PUT,
-    DELETE,
-    /** A delete of an expired record, which is never a fence. */
-    PURGE,
-    /** A put that does not save the overwritten version. */
-    RESTORE
-  }
-
-  private static final class Write {
-    final KeySlice key = new KeySlice();
-    Operation operation = Operation.PUT;
-    int valueOffset;
-    int valueSize;
-    long expiryMillis;
-    long position;
-  }
-
-  private static final int BATCH_SIZE = 64;
-
   private final SlabAllocator allocator;
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals;
   private final ExpiryQueue expiries;
-  private final Write[] writes = new Write[BATCH_SIZE];
-
-  /** One per buffered write. */
-  private final LongList locators = new LongList();
 
   /** Per bucket, the position through which its restored records include every write. */
   private final long[] restoredSnapshots = new long[BucketRange.BUCKET_COUNT];
@@ -60,49 +33,6 @@ final class RecordWriter {
     this.index = index;
     this.undoLog = undoLog;
     this.totals = totals;
-    Arrays.setAll(writes, _ -> new Write());
-  }
-
-  @SuppressWarnings("ReferenceEquality") // The same offset of the same array is the same prefix.
-  void addWrite(
-      Operation operation,
-      byte[] source,
-      int prefixOffset,
-      int sortKeyOffset,
-      int sortKeySize,
-      int valueOffset,
-      int valueSize,
-      long expiryMillis,
-      long position) {
-    checkSlice("sortKeySize", source, sortKeyOffset, sortKeySize, Limits.MAX_SORT_KEY_BYTES);
-    checkSlice("valueSize", source, valueOffset, valueSize, Limits.MAX_VALUE_BYTES);
-    Write write = writes[locators.size];
-    KeySlice previousKey = writes[Math.max(0, locators.size - 1)].key;
-    if (previousKey.prefixOffset == prefixOffset && previousKey.bytes == source) {
-      write.key.sharePrefix(previousKey);
-    } else {
-      int prefixSize = Key.readPrefixSize(source, prefixOffset);
-      Key.checkPrefixSize(prefixSize);
-      Objects.checkFromIndexSize(prefixOffset, prefixSize, source.length);
-      write.key.wrapPrefix(source, prefixOffset);
-    }
-    if (position <= maxRestoredSnapshot
-        && operation != Operation.RESTORE
-        && position <= restoredSnapshots[BucketRange.getBucket(write.key.partitionHash)]) {
-      // Like an applied write, this one must not lend its prefix to a later entry.
-      write.key.bytes = KeySlice.NO_BYTES;
-      return;
-    }
-    write.key.setSortKey(sortKeyOffset, sortKeySize);
-    write.operation = operation;
-    write.valueOffset = valueOffset;
-    write.valueSize = valueSize;
-    write.expiryMillis = expiryMillis;
-    write.position = position;
-    locators.add(RecordIndex.getLocator(write.key));
-    if (locators.size == BATCH_SIZE) {
-      flushWrites();
-    }
   }
 
   void skipWritesThrough(BucketRange buckets, long snapshot) {
@@ -110,34 +40,36 @@ final class RecordWriter {
     maxRestoredSnapshot = Math.max(maxRestoredSnapshot, snapshot);
   }
 
-  void flushWrites() {
-    if (locators.size == 0) {
-      return;
-    }
-    index.prefetchRecords(locators);
-    for (int writeIndex = 0; writeIndex < locators.size; writeIndex++) {
-      Write write = writes[writeIndex];
-      long record = index.findPrefetchedRecord(write.key, writeIndex);
-      if (write.operation == Operation.DELETE || write.operation == Operation.PURGE) {
-        applyDelete(write, record);
-      } else {
-        applyPut(write, record);
+  void applyWrites(WriteBatch batch) {
+    index.prefetchRecords(batch.locators);
+    var write = new Write();
+    for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
+      batch.readWrite(writeIndex, write);
+      if (!isRestored(write)) {
+        applyWrite(write, index.findPrefetchedRecord(write.key, writeIndex));
       }
-      undoLog.enforceSizeBound();
-      write.key.bytes = KeySlice.NO_BYTES;
     }
-    locators.size = 0;
   }
 
-  private static void checkSlice(String name, byte[] source, int offset, int size, int maxSize) {
-    Limits.checkLimit(name, size, maxSize);
-    Objects.checkFromIndexSize(offset, size, source.length);
+  private boolean isRestored(Write write) {
+    return write.position <= maxRestoredSnapshot
+        && write.kind != Kind.RESTORE
+        && write.position <= restoredSnapshots[BucketRange.getBucket(write.key.partitionHash)];
+  }
+
+  private void applyWrite(Write write, long record) {
+    if (write.kind == Kind.DELETE || write.kind == Kind.PURGE) {
+      applyDelete(write, record);
+    } else {
+      applyPut(write, record);
+    }
+    undoLog.enforceSizeBound();
   }
 
   private void applyDelete(Write write, long record) {
     boolean isStored = record != NULL && !Records.isTombstone(record);
     if ((!isStored || Records.hasExpiry(record))
-        && write.operation == Operation.DELETE
+        && write.kind == Kind.DELETE
         && Key.isInSystemTable(write.key.bytes, write.key.prefixOffset)) {
       // Rule 9: a key fence deletes an absent or expired record, and is a change nevertheless.
       write.expiryMillis = NO_EXPIRY;
@@ -190,7 +122,7 @@ final class RecordWriter {
         long root = RecordIndex.getRoot(Records.getPartitionHeader(oldRecord));
         OrderedIndex.clearDeletePositions(root, key);
       }
-      if (write.operation != Operation.RESTORE) {
+      if (write.kind != Kind.RESTORE) {
         undoReference = undoLog.saveVersion(oldRecord, write.position);
       }
       isInPlace =

@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
  * @param hashTableBits the base-2 logarithm of the number of tables in a hash index, 1 to 20
  * @param treeNodeBytes the size of a node of an ordered index: a power of two, at least 64
  * @param maxUndoBytes the bound on the memory of overwritten versions, below 8 GiB
+ * @param workerRecordCount the backlog of reads and writes from which the worker runs them
  * @param populator may run tasks on another thread, or drop them. They only map memory in advance
  * @param maxMemoryBytes the most memory that the machine can give the store at present
  */
@@ -18,26 +19,52 @@ public record StoreSettings(
     int hashTableBits,
     int treeNodeBytes,
     long maxUndoBytes,
+    int workerRecordCount,
     Consumer<Runnable> populator,
     LongSupplier maxMemoryBytes) {
+  /** About 50 us of work, several times the cost of waking a thread. */
+  private static final int WORKER_RECORD_COUNT = 128;
+
   public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 4L << 30);
 
   public StoreSettings(int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {
-    this(pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, _ -> {}, () -> Long.MAX_VALUE);
+    this(
+        pageBytes,
+        hashTableBits,
+        treeNodeBytes,
+        maxUndoBytes,
+        WORKER_RECORD_COUNT,
+        _ -> {},
+        () -> Long.MAX_VALUE);
   }
 
   public StoreSettings withPopulator(Consumer<Runnable> newPopulator) {
     return new StoreSettings(
-        pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, newPopulator, maxMemoryBytes);
+        pageBytes,
+        hashTableBits,
+        treeNodeBytes,
+        maxUndoBytes,
+        workerRecordCount,
+        newPopulator,
+        maxMemoryBytes);
   }
 
   public StoreSettings withMaxMemory(LongSupplier newMaxMemoryBytes) {
     return new StoreSettings(
-        pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, populator, newMaxMemoryBytes);
+        pageBytes,
+        hashTableBits,
+        treeNodeBytes,
+        maxUndoBytes,
+        workerRecordCount,
+        populator,
+        newMaxMemoryBytes);
   }
 
-  /** Returns settings with which a few dozen records cause resizes and splits. */
+  /**
+   * Returns settings with which a few dozen records cause resizes and splits, and use the worker.
+   */
   public static StoreSettings ofTinySizes(long maxUndoBytes) {
-    return new StoreSettings(4096, 1, 64, maxUndoBytes);
+    return new StoreSettings(
+        4096, 1, 64, maxUndoBytes, /* workerRecordCount= */ 8, _ -> {}, () -> Long.MAX_VALUE);
   }
 }
