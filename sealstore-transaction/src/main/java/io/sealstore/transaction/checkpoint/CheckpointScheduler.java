@@ -13,6 +13,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
@@ -59,6 +60,7 @@ final class CheckpointScheduler {
   private final StateAuditor auditor;
   private final Supplier<CheckpointedState> currentState;
   private final LogAppender appender;
+  private final Worker compressor;
   private final ConfirmingAppender discards;
   private final OnDemandTimer stepTimer;
   private final List<CheckpointStream> streams = new ArrayList<>();
@@ -93,6 +95,7 @@ final class CheckpointScheduler {
     this.auditor = auditor;
     this.currentState = currentState;
     this.appender = new LogAppender(context);
+    this.compressor = context.environment().createWorker("compressor");
     this.discards = new ConfirmingAppender(appender);
     this.stepTimer = new OnDemandTimer(context.environment(), this::runStep);
     this.pace =
@@ -375,6 +378,11 @@ final class CheckpointScheduler {
   private void addStream(BucketRange range, int rank) {
     streams.add(
         new CheckpointStream(
-            context.environment(), settings, new ConfirmingAppender(appender), range, rank));
+            context.environment(),
+            settings,
+            new ConfirmingAppender(appender),
+            compressor,
+            range,
+            rank));
   }
 }

@@ -3,6 +3,7 @@ package io.sealstore.transaction.checkpoint;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import java.util.OptionalDouble;
@@ -40,6 +41,7 @@ final class CheckpointStream {
   private final BucketRange buckets;
   private final int rank;
   private final ConfirmingAppender appender;
+  private final Worker compressor;
   private final Metrics.Counter startCounter;
   private final Metrics.Counter takeoverCounter;
   private final Metrics.Counter abandonCounter;
@@ -74,11 +76,13 @@ final class CheckpointStream {
       Environment environment,
       CheckpointSettings settings,
       ConfirmingAppender appender,
+      Worker compressor,
       BucketRange buckets,
       int rank) {
     this.environment = environment;
     this.settings = settings;
     this.appender = appender;
+    this.compressor = compressor;
     this.buckets = buckets;
     this.rank = rank;
     this.dueNanos = environment.getNanoTime();
@@ -105,7 +109,7 @@ final class CheckpointStream {
   }
 
   int getPendingCount() {
-    return appender.getPendingCount();
+    return appender.getPendingCount() + (writer == null ? 0 : writer.getCompressingCount());
   }
 
   /** Returns the size of this reader's last checkpoint as a share of its estimate. */
@@ -179,7 +183,14 @@ final class CheckpointStream {
 
   /** {@code source} must be of the state that has applied the log through {@code start}. */
   void startWriting(BucketRange slice, LogPoint start, ChunkSource source) {
-    writer = new CheckpointWriter(appender, new ChunkHeader(slice, start.offset()), start, source);
+    writer =
+        new CheckpointWriter(
+            appender,
+            compressor,
+            writtenBytesCounter::add,
+            new ChunkHeader(slice, start.offset()),
+            start,
+            source);
     creditedNanos = environment.getNanoTime();
     chunkNanos = creditedNanos;
     creditedPoint = start;
@@ -193,7 +204,7 @@ final class CheckpointStream {
   void stopWriting() {
     if (writer != null) {
       abandonCounter.increment();
-      appender.cancelAppends();
+      writer.cancelAppends();
       writer = null;
     }
   }
@@ -207,10 +218,10 @@ final class CheckpointStream {
     addCredit(now, pace, workFactor);
     for (int count = 0; count < workFactor && canWriteChunk(writer, workFactor); count++) {
       long copiedBytes = writer.getCopiedBytes();
-      writtenBytesCounter.add(writer.writeChunk(settings.chunkBytes()));
+      writer.writeChunk(settings.chunkBytes());
       creditBytes -= writer.getCopiedBytes() - copiedBytes;
     }
-    if (appender.getPendingCount() > 0) {
+    if (getPendingCount() > 0) {
       chunkNanos = creditedNanos;
     } else if (writer.hasMoreChunks()
         && creditedNanos - chunkNanos >= settings.takeoverDelayNanos() / 2) {
@@ -223,7 +234,7 @@ final class CheckpointStream {
     long nowNanos = environment.getNanoTime();
     double idleBytes = (nowNanos - creditedNanos) / 1e9 * rate.minBytesPerSecond();
     creditBytes += Math.max(idleBytes, rate.bytesPerCycle() * pace.countCycles(creditedPoint, now));
-    if (rate.isUnpaced() && appender.getPendingCount() < MAX_UNPACED_PENDING_CHUNKS) {
+    if (rate.isUnpaced() && getPendingCount() < MAX_UNPACED_PENDING_CHUNKS) {
       creditBytes = Math.max(creditBytes, settings.getStepBytes());
     }
     // Bounds the burst after a stall.
@@ -235,7 +246,7 @@ final class CheckpointStream {
   private boolean canWriteChunk(CheckpointWriter current, int workFactor) {
     return current.hasMoreChunks()
         && creditBytes >= settings.getStepBytes()
-        && appender.getPendingCount() < workFactor * MAX_PENDING_CHUNKS;
+        && getPendingCount() < workFactor * MAX_PENDING_CHUNKS;
   }
 
   private boolean contains(BucketRange other) {

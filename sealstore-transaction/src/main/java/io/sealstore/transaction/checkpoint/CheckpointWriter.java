@@ -1,10 +1,12 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -17,10 +19,13 @@ final class CheckpointWriter {
     COPYING,
     AUDITING,
     CONFIRMED,
-    MANIFEST_APPENDED
+    MANIFEST_APPENDED,
+    CANCELLED
   }
 
   private final ConfirmingAppender appender;
+  private final Worker compressor;
+  private final LongConsumer onChunkBytes;
   private final ChunkHeader header;
   private final long startLogBytes;
   private final ChunkSource source;
@@ -28,11 +33,19 @@ final class CheckpointWriter {
   private final LongArrayList chunkOffsets = new LongArrayList();
   private Phase phase = Phase.COPYING;
   private long writtenBytes;
+  private int compressingCount;
 
   /** {@code source} must be of the state that has applied the log through {@code start}. */
   CheckpointWriter(
-      ConfirmingAppender appender, ChunkHeader header, LogPoint start, ChunkSource source) {
+      ConfirmingAppender appender,
+      Worker compressor,
+      LongConsumer onChunkBytes,
+      ChunkHeader header,
+      LogPoint start,
+      ChunkSource source) {
     this.appender = appender;
+    this.compressor = compressor;
+    this.onChunkBytes = onChunkBytes;
     this.header = header;
     this.startLogBytes = start.logBytes();
     this.source = source;
@@ -58,27 +71,30 @@ final class CheckpointWriter {
     return phase == Phase.AUDITING;
   }
 
-  /**
-   * Appends at most one chunk, of about {@code targetBytes} before compression, and returns its
-   * size.
-   */
-  int writeChunk(int targetBytes) {
+  /** Returns the chunks that are copied but not yet appended. */
+  int getCompressingCount() {
+    return compressingCount;
+  }
+
+  /** Starts to append at most one chunk, of about {@code targetBytes} before compression. */
+  void writeChunk(int targetBytes) {
     byte[] plainChunk = source.buildChunk(header, targetBytes);
     if (plainChunk == null) {
-      return 0;
+      return;
     }
-    byte[] chunk = ChunkCompression.compressChunk(plainChunk);
     int index = chunkOffsets.size();
-    writtenBytes += chunk.length;
     chunkEpochs.addLong(0);
     chunkOffsets.addLong(0);
-    appender.startAppend(
-        chunk,
-        (epoch, offset) -> {
-          chunkEpochs.setLong(index, epoch);
-          chunkOffsets.setLong(index, offset);
-        });
-    return chunk.length;
+    compressingCount++;
+    compressor.submitTask(() -> {
+      byte[] chunk = ChunkCompression.compressChunk(plainChunk);
+      compressor.postEvent(() -> appendChunk(index, chunk));
+    });
+  }
+
+  void cancelAppends() {
+    phase = Phase.CANCELLED;
+    appender.cancelAppends();
   }
 
   /** Appends an empty chunk, which shows the other readers that this writer is only slow. */
@@ -101,11 +117,13 @@ final class CheckpointWriter {
   }
 
   void recordConfirmation() {
-    phase = Phase.CONFIRMED;
+    if (phase == Phase.AUDITING) {
+      phase = Phase.CONFIRMED;
+    }
   }
 
   void appendManifestIfReady() {
-    if (phase != Phase.CONFIRMED || appender.getPendingCount() > 0) {
+    if (phase != Phase.CONFIRMED || compressingCount > 0 || appender.getPendingCount() > 0) {
       return;
     }
     phase = Phase.MANIFEST_APPENDED;
@@ -116,5 +134,20 @@ final class CheckpointWriter {
             new ChunkList(tableChunkCount, chunkEpochs.toLongArray(), chunkOffsets.toLongArray()));
     // The catalog learns of the manifest from the log, like that of every other reader.
     appender.startAppend(manifest, (_, _) -> {});
+  }
+
+  private void appendChunk(int index, byte[] chunk) {
+    compressingCount--;
+    if (phase == Phase.CANCELLED) {
+      return;
+    }
+    writtenBytes += chunk.length;
+    onChunkBytes.accept(chunk.length);
+    appender.startAppend(
+        chunk,
+        (epoch, offset) -> {
+          chunkEpochs.setLong(index, epoch);
+          chunkOffsets.setLong(index, offset);
+        });
   }
 }

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * filter the fragments by tag. Chunks of format version 1 are not compressed.
  */
 final class ChunkCompression {
-  /** Higher levels gain nothing on random values, and take the reader's loop longer. */
+  /** Higher levels gain nothing on random values, and take longer. */
   private static final int LEVEL = -1;
 
   /** Far above a chunk with the largest record, so that a damaged size cannot exhaust the heap. */
