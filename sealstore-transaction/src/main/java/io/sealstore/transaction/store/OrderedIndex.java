@@ -5,6 +5,7 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 import static io.sealstore.transaction.store.TreeNodes.NOT_DELETED;
 import static io.sealstore.transaction.store.TreeNodes.allocateNode;
 import static io.sealstore.transaction.store.TreeNodes.findFloor;
+import static io.sealstore.transaction.store.TreeNodes.findRecord;
 import static io.sealstore.transaction.store.TreeNodes.getCapacity;
 import static io.sealstore.transaction.store.TreeNodes.getChild;
 import static io.sealstore.transaction.store.TreeNodes.getCount;
@@ -66,30 +67,33 @@ final class OrderedIndex {
     return parent;
   }
 
-  /** Replaces the record of {@code key}, which must still be readable, with {@code record}. */
-  static void replaceRecord(long node, KeySlice key, long record) {
-    int index = findEntry(node, key);
+  /** Replaces {@code oldRecord}, which has {@code key} and must still be readable. */
+  static void replaceRecord(long node, KeySlice key, long oldRecord, long record) {
+    int index = findEntry(node, key, oldRecord);
     if (getHeight(node) == 0) {
       setRecord(node, index, record);
     } else {
       long child = getChild(node, index);
-      replaceRecord(child, key, record);
+      replaceRecord(child, key, oldRecord, record);
       setRecord(node, index, getRecord(child, 0));
     }
   }
 
-  /** Must be called when the tombstone of {@code key} becomes a live record again. */
-  static void clearDeletePositions(long node, KeySlice key) {
+  /** Must be called when {@code tombstone}, which has {@code key}, becomes a live record again. */
+  static void clearDeletePositions(long node, KeySlice key, long tombstone) {
     setDeletePosition(node, NOT_DELETED);
     if (getHeight(node) > 0) {
-      clearDeletePositions(getChild(node, findEntry(node, key)), key);
+      clearDeletePositions(getChild(node, findEntry(node, key, tombstone)), key, tombstone);
     }
   }
 
-  /** Removes the record of {@code key}, which must still be readable, and returns the new root. */
-  long removeRecord(long oldRoot, KeySlice key) {
+  /**
+   * Removes {@code record}, which has {@code key} and must still be readable, and returns the new
+   * root.
+   */
+  long removeRecord(long oldRoot, KeySlice key, long record) {
     long root = oldRoot;
-    removeBelow(root, key);
+    removeBelow(root, key, record);
     while (getHeight(root) > 0 && getCount(root) == 1) {
       long child = getChild(root, 0);
       freeNode(root);
@@ -148,10 +152,13 @@ final class OrderedIndex {
     return true;
   }
 
-  /** Returns the entry that is or leads to the record of {@code key}, which must be in the tree. */
-  private static int findEntry(long node, KeySlice key) {
-    int index = findFloor(node, key);
-    if (index < 0 || (getHeight(node) == 0 && key.compareSortKey(getRecord(node, index)) != 0)) {
+  /**
+   * Returns the entry that is or leads to {@code record}, which has {@code key}. A leaf is searched
+   * by address, because each comparison of keys would be a cache miss.
+   */
+  private static int findEntry(long node, KeySlice key, long record) {
+    int index = getHeight(node) == 0 ? findRecord(node, record) : findFloor(node, key);
+    if (index < 0) {
       throw createViolation("a tree has lost the record of indexHash=%x", key.indexHash);
     }
     return index;
@@ -222,14 +229,14 @@ final class OrderedIndex {
     return sibling;
   }
 
-  private void removeBelow(long node, KeySlice key) {
-    int index = findEntry(node, key);
+  private void removeBelow(long node, KeySlice key, long record) {
+    int index = findEntry(node, key, record);
     if (getHeight(node) == 0) {
       removeEntry(node, index);
       return;
     }
     long child = getChild(node, index);
-    removeBelow(child, key);
+    removeBelow(child, key, record);
     if (getCount(child) == 0) {
       freeNode(child);
       removeEntry(node, index);

@@ -232,7 +232,7 @@ final class RecordIndex {
     Records.writeKey(record, key, header);
     HashIndex.setBlock(slot, record);
     if (key.hasSortKey()) {
-      OrderedIndex.replaceRecord(getRoot(header), key, record);
+      OrderedIndex.replaceRecord(getRoot(header), key, oldRecord, record);
     }
     freeBlock(oldRecord);
   }
@@ -244,7 +244,7 @@ final class RecordIndex {
       if (Records.isTombstone(record) && Records.getVersion(record) <= horizon) {
         hashIndex.removeSlot(locator, slot);
         if (hasSortKey(locator)) {
-          removeFromPartition(freedKey.wrapRecord(record));
+          removeFromPartition(record);
         }
         freeBlock(record);
         return;
@@ -312,10 +312,11 @@ final class RecordIndex {
     return header;
   }
 
-  private void removeFromPartition(KeySlice key) {
+  private void removeFromPartition(long record) {
+    KeySlice key = freedKey.wrapRecord(record);
     long slot = requireSlot(findHeaderSlot(key), key);
     long header = getBlock(slot);
-    long root = orderedIndex.removeRecord(getRoot(header), key);
+    long root = orderedIndex.removeRecord(getRoot(header), key, record);
     if (root == NULL) {
       hashIndex.removeSlot(key.partitionHash & ~SORT_KEY_BIT, slot);
       freeBlock(header);

@@ -87,6 +87,7 @@ final class RecordWriter {
 
   private void writeTombstone(Write write, long record) {
     totals.removeRecord(write.key, record);
+    boolean hasExpiryField = Records.hasExpiryField(record);
     long expiryMillis = Records.getExpiryMillis(record);
     int undoReference = undoLog.saveVersion(record, write.position);
     undoLog.addTombstone(RecordIndex.getLocator(write.key));
@@ -96,7 +97,7 @@ final class RecordWriter {
         undoReference,
         /* isTombstone= */ true,
         Records.getValueSize(record));
-    if (expiryMillis != NO_EXPIRY) {
+    if (hasExpiryField) {
       Records.setExpiryMillis(record, expiryMillis);
       expiries.updateExpiry(write.key, write.position, expiryMillis, NO_EXPIRY);
     }
@@ -106,11 +107,11 @@ final class RecordWriter {
   private void applyPut(Write write, long oldRecord) {
     KeySlice key = write.key;
     int keySize = Records.computeKeySize(key);
+    // A seat that is held and released would otherwise move to another block each time.
+    boolean hasExpiryField =
+        write.expiryMillis != NO_EXPIRY || (oldRecord != NULL && Records.hasExpiryField(oldRecord));
     int sizeBytes =
-        Records.HEADER_BYTES
-            + keySize
-            + write.valueSize
-            + (write.expiryMillis != NO_EXPIRY ? Long.BYTES : 0);
+        Records.HEADER_BYTES + keySize + write.valueSize + (hasExpiryField ? Long.BYTES : 0);
     long oldExpiryMillis = NO_EXPIRY;
     int undoReference = Records.NO_UNDO;
     boolean isInPlace = false;
@@ -120,7 +121,7 @@ final class RecordWriter {
         oldExpiryMillis = Records.getExpiryMillis(oldRecord);
       } else if (key.hasSortKey()) {
         long root = RecordIndex.getRoot(Records.getPartitionHeader(oldRecord));
-        OrderedIndex.clearDeletePositions(root, key);
+        OrderedIndex.clearDeletePositions(root, key, oldRecord);
       }
       if (write.kind != Kind.RESTORE) {
         undoReference = undoLog.saveVersion(oldRecord, write.position);
@@ -149,7 +150,7 @@ final class RecordWriter {
     }
     NativeMemory.copyFromArray(
         key.bytes, write.valueOffset, Records.getKeyAddress(record) + keySize, write.valueSize);
-    if (write.expiryMillis != NO_EXPIRY) {
+    if (hasExpiryField) {
       Records.setExpiryMillis(record, write.expiryMillis);
     }
     long valueHash = RecordChecksums.hashValue(key.bytes, write.valueOffset, write.valueSize);

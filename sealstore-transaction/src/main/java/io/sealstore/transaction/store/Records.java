@@ -10,14 +10,15 @@ import io.sealstore.protocol.transaction.Mutation;
  * with an empty key, or with a jump in its place.
  *
  * <pre>
- * record = i64 (version:63, hasExpiry:1),
+ * record = i64 (version:63, hasExpiryField:1),
  *          u64 (undoReference:30, isTombstone:1, hasSortKey:1, keySize:11, valueSize:21),
  *          u32 checksums, key, value, [i64 expiryMillis]
  * key    = prefix | u48 partitionHeader, sortKey
  * </pre>
  *
  * The records with a sort key share the prefix in their partition's header, which outlives them. A
- * tombstone keeps its {@code valueSize} and {@code hasExpiry}, which determine the size of its
+ * tombstone keeps its {@code valueSize} and {@code hasExpiryField}, which determine the size of its
+ * block. A record that loses its expiry time can keep the field, with {@code NO_EXPIRY}, and so its
  * block.
  */
 final class Records {
@@ -95,12 +96,16 @@ final class Records {
     NativeMemory.setInt(record + CHECKSUMS, checksums);
   }
 
-  static boolean hasExpiry(long record) {
+  static boolean hasExpiryField(long record) {
     return (getLong(record) & 1) != 0;
   }
 
+  static boolean hasExpiry(long record) {
+    return getExpiryMillis(record) != Mutation.NO_EXPIRY;
+  }
+
   static long getExpiryMillis(long record) {
-    return hasExpiry(record)
+    return hasExpiryField(record)
         ? getLong(getValueAddress(record) + getValueSize(record))
         : Mutation.NO_EXPIRY;
   }
@@ -110,7 +115,7 @@ final class Records {
     return getVersion(record) > snapshot || hasExpiry(record);
   }
 
-  /** Follows a write of the header, which clears the expiry time. The block must have room. */
+  /** Follows a write of the header, which removes the field. The block must have room. */
   static void setExpiryMillis(long record, long expiryMillis) {
     setLong(record, getLong(record) | 1);
     setLong(getValueAddress(record) + getValueSize(record), expiryMillis);
@@ -136,7 +141,7 @@ final class Records {
     return HEADER_BYTES
         + getKeySize(record)
         + getValueSize(record)
-        + (hasExpiry(record) ? Long.BYTES : 0);
+        + (hasExpiryField(record) ? Long.BYTES : 0);
   }
 
   static long getKeyAddress(long record) {

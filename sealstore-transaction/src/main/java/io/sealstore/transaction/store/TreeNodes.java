@@ -92,6 +92,16 @@ final class TreeNodes {
     return low;
   }
 
+  /** Returns the index of {@code record} in {@code leaf}, or -1. */
+  static int findRecord(long leaf, long record) {
+    long word = Parity.encodeLong(record);
+    int index = getCount(leaf) - 1;
+    while (index >= 0 && getLong(leaf + HEADER_BYTES + (long) index * Long.BYTES) != word) {
+      index--;
+    }
+    return index;
+  }
+
   /** The node must have a free entry. A leaf ignores {@code child}. */
   static void insertEntry(long node, int index, long record, long child) {
     int count = getCount(node);

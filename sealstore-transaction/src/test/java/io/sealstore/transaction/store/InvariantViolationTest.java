@@ -43,8 +43,10 @@ class InvariantViolationTest {
     KeySlice absentKey = new KeySlice().wrapKey(Key.of("seat", "section", "18"));
     RecordIndex index = store.getIndex();
 
-    assertViolation(
-        () -> index.getOrderedIndex().removeRecord(index.findRoot(absentKey), absentKey));
+    assertViolation(() ->
+        index
+            .getOrderedIndex()
+            .removeRecord(index.findRoot(absentKey), absentKey, /* record= */ 64));
   }
 
   private static void assertViolation(ThrowingCallable call) {
