@@ -2,6 +2,7 @@ package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.protocol.codec.Forwarded;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.codec.Varint;
@@ -79,6 +80,7 @@ class WireSchemaTest {
         if (VersionRange.getFirstVersion(component) <= version) {
           declaration.add(
               (component.isAnnotationPresent(Varint.class) ? "varint " : "")
+                  + (component.isAnnotationPresent(Forwarded.class) ? "forwarded " : "")
                   + declareType(component.getGenericType(), version)
                   + " "
                   + component.getName());

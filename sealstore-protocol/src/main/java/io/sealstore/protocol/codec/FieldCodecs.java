@@ -137,11 +137,16 @@ final class FieldCodecs {
     }
   }
 
-  static List<Object> readList(MethodHandle elementReader, ByteBuf input) throws Throwable {
+  static int readListSize(ByteBuf input) {
     int size = readSize(input, Byte.BYTES);
     if (size > MAX_LIST_SIZE) {
       throw new MalformedDataException("listSize=" + size + " exceeds " + MAX_LIST_SIZE);
     }
+    return size;
+  }
+
+  static List<Object> readList(MethodHandle elementReader, ByteBuf input) throws Throwable {
+    int size = readListSize(input);
     if (size == 0) {
       return List.of();
     }

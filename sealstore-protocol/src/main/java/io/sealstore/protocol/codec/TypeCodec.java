@@ -87,6 +87,22 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
             .bindTo(element.writer));
   }
 
+  private static TypeCodec composeForwarded(ParameterizedType list)
+      throws ReflectiveOperationException {
+    Type elementType = list.getActualTypeArguments()[0];
+    return new TypeCodec(
+        LOOKUP
+            .findStatic(
+                EncodedList.class, "readList", methodType(List.class, Class.class, ByteBuf.class))
+            .bindTo(elementType),
+        LOOKUP
+            .findStatic(
+                EncodedList.class,
+                "writeList",
+                methodType(void.class, Class.class, ByteBuf.class, List.class))
+            .bindTo(elementType));
+  }
+
   private static TypeCodec composeEnum(Class<?> type, int version)
       throws ReflectiveOperationException {
     List<Enum<?>> constants = RecordCodec.listConstants(type, version);
@@ -131,10 +147,14 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
   private static TypeCodec composeComponent(RecordComponent component, int version)
       throws ReflectiveOperationException {
     int firstVersion = VersionRange.getFirstVersion(component);
-    TypeCodec codec =
-        component.isAnnotationPresent(Varint.class)
-            ? findLeaf("Varint", long.class)
-            : composeCodec(component.getGenericType(), Math.max(version, firstVersion));
+    TypeCodec codec;
+    if (component.isAnnotationPresent(Varint.class)) {
+      codec = findLeaf("Varint", long.class);
+    } else if (component.isAnnotationPresent(Forwarded.class)) {
+      codec = composeForwarded((ParameterizedType) component.getGenericType());
+    } else {
+      codec = composeCodec(component.getGenericType(), Math.max(version, firstVersion));
+    }
     return firstVersion <= version ? codec : composeAbsent(component, codec, version);
   }
 

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.Forwarded;
 import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.runtime.LoadTiming;
@@ -49,7 +50,8 @@ public sealed interface ClientMessage extends Message {
 
   /** Has one value per requested key, of which at least one is not omitted. */
   @WireId(2)
-  record ReadReply(long requestId, long snapshot, List<VersionedValue> values, ReadTime time)
+  record ReadReply(
+      long requestId, long snapshot, @Forwarded List<VersionedValue> values, ReadTime time)
       implements ClientMessage {
     public ReadReply(long requestId, long snapshot, List<VersionedValue> values) {
       this(requestId, snapshot, values, ReadTime.NONE);
@@ -82,7 +84,7 @@ public sealed interface ClientMessage extends Message {
   record ScanReply(
       long requestId,
       long snapshot,
-      List<Row> rows,
+      @Forwarded List<Row> rows,
       boolean hasMore,
       byte[] lastSortKey,
       ReadTime time)

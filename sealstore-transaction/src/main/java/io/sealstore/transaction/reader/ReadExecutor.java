@@ -8,6 +8,7 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.EncodedListBuilder;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
@@ -37,7 +38,6 @@ import io.sealstore.transaction.store.ScanResult;
 import io.sealstore.transaction.store.SnapshotView;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -161,25 +161,24 @@ final class ReadExecutor {
   private @Nullable ReadReply tryCheapRead(RecordStore store, ReadRequest request, long snapshot) {
     SnapshotView view = store.openView(snapshot, request.selector().reservationId());
     List<Key> keys = request.keys();
-    List<VersionedValue> values = new ArrayList<>(keys.size());
-    long endStepCount = store.getReadCost().getStepCount() + CHEAP_STEP_COUNT;
+    EncodedListBuilder values = store.startList();
+    ReadCost cost = store.getReadCost();
+    long endStepCount = cost.getStepCount() + CHEAP_STEP_COUNT;
     int remainingBytes = Math.min(CHEAP_REPLY_BYTES, maxReplyBytes);
     for (int index = 0; index < keys.size(); index++) {
-      VersionedValue value = view.getValue(keys.get(index), remainingBytes);
-      if (value.isOmitted() || store.getReadCost().getStepCount() > endStepCount) {
+      remainingBytes -= view.encodeValue(keys.get(index), remainingBytes, values);
+      if (remainingBytes < 0 || cost.getStepCount() > endStepCount) {
         return null;
       }
-      remainingBytes -= value.value().length;
-      values.add(value);
     }
     keyCounter.add(keys.size());
-    return new ReadReply(request.requestId(), snapshot, values, view.getReadTime());
+    return createReply(request, view, values);
   }
 
   private ReadReply readKeys(RecordStore store, ReadRequest request, long snapshot) {
     SnapshotView view = store.openView(snapshot, request.selector().reservationId());
     List<Key> keys = request.keys();
-    List<VersionedValue> values = new ArrayList<>(keys.size());
+    EncodedListBuilder values = store.startList();
     ReadCost cost = store.getReadCost();
     long endStepCount = cost.getStepCount() + PAGE_STEP_COUNT;
     long replyBytes = 0;
@@ -190,15 +189,25 @@ final class ReadExecutor {
         store.prefetchRecords(
             keys.subList(index, Math.min(keys.size(), index + PREFETCH_KEY_COUNT)));
       }
-      values.add(view.getValue(keys.get(index), Limits.MAX_VALUE_BYTES));
-      replyBytes += values.getLast().value().length;
+      replyBytes += view.encodeValue(keys.get(index), Limits.MAX_VALUE_BYTES, values);
     }
-    int omittedCount = keys.size() - values.size();
-    values.addAll(Collections.nCopies(omittedCount, VersionedValue.OMITTED));
+    int omittedCount = keys.size() - values.getElementCount();
+    for (int count = 0; count < omittedCount; count++) {
+      SnapshotView.encodeOmittedValue(values);
+    }
     omittedCounter.add(omittedCount);
     keyCounter.add(keys.size());
     cost.addSteps(omittedCount + replyBytes / BYTES_PER_STEP);
-    return new ReadReply(request.requestId(), snapshot, values, view.getReadTime());
+    return createReply(request, view, values);
+  }
+
+  private static ReadReply createReply(
+      ReadRequest request, SnapshotView view, EncodedListBuilder values) {
+    return new ReadReply(
+        request.requestId(),
+        view.getSnapshot(),
+        values.buildList(VersionedValue.class),
+        view.getReadTime());
   }
 
   private @Nullable CompareReply compareConditions(

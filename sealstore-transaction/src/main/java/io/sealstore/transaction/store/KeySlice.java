@@ -67,6 +67,28 @@ final class KeySlice {
     return wrapEncoded(key, key.length);
   }
 
+  /** Views a copy of the prefix of {@code key}. {@link #loadSortKey} must follow. */
+  KeySlice copyPrefix(KeySlice key) {
+    if (bytes.length < key.prefixSize) {
+      bytes = new byte[key.prefixSize];
+    }
+    System.arraycopy(key.bytes, key.prefixOffset, bytes, 0, key.prefixSize);
+    prefixOffset = 0;
+    prefixSize = key.prefixSize;
+    partitionHash = key.partitionHash;
+    return this;
+  }
+
+  /** Views the key of {@code record}, which is in the partition of the last {@link #copyPrefix}. */
+  KeySlice loadSortKey(long record) {
+    int size = Records.hasSortKey(record) ? Records.getSortKeySize(record) : 0;
+    if (bytes.length < prefixSize + size) {
+      bytes = Arrays.copyOf(bytes, prefixSize + 2 * size);
+    }
+    NativeMemory.copyToArray(Records.getSortKeyAddress(record), bytes, prefixSize, size);
+    return setSortKey(prefixSize, size);
+  }
+
   Key copyKey() {
     return MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
   }

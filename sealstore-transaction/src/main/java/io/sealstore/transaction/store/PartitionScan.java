@@ -3,10 +3,9 @@ package io.sealstore.transaction.store;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.codec.EncodedListBuilder;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One page of a scan of a range of a partition at a snapshot. */
@@ -17,21 +16,30 @@ final class PartitionScan {
   private final KeySlice from;
   private final @Nullable KeySlice to;
   private final boolean isReverse;
-  private final List<Row> rows = new ArrayList<>();
-  private final KeySlice visitedKey = new KeySlice();
+  private final EncodedListBuilder rows;
+  private final KeySlice visitedKey;
   private int remainingRowCount;
   private long remainingBytes;
   private boolean hasMore;
-  private byte[] lastSortKey = KeySlice.NO_BYTES;
+
+  /** The record after which a further page starts. */
+  private long lastRecord = NULL;
 
   PartitionScan(
-      SnapshotView view, ReadCost cost, Key partition, SortKeyRange range, boolean isReverse) {
+      SnapshotView view,
+      ReadCost cost,
+      EncodedListBuilder rows,
+      Key partition,
+      SortKeyRange range,
+      boolean isReverse) {
     this.view = view;
     this.cost = cost;
     this.endStepCount = cost.getStepCount() + ReadCost.PAGE_STEP_COUNT;
     this.from = KeySlice.ofBound(partition, range.from());
     this.to = range.to().length == 0 ? null : KeySlice.ofBound(partition, range.to());
     this.isReverse = isReverse;
+    this.rows = rows;
+    this.visitedKey = new KeySlice().copyPrefix(from);
   }
 
   ScanResult collectRows(RecordIndex index, int limit, int maxBytes) {
@@ -53,12 +61,15 @@ final class PartitionScan {
       visitRecord(firstRecord);
     }
     return new ScanResult(
-        rows, maxBytes - remainingBytes, hasMore, hasMore ? lastSortKey : KeySlice.NO_BYTES);
+        rows.buildList(Row.class),
+        maxBytes - remainingBytes,
+        hasMore,
+        hasMore && lastRecord != NULL ? Records.copySortKey(lastRecord) : KeySlice.NO_BYTES);
   }
 
   private boolean visitRecord(long record) {
     // A damaged sort key must not end the scan, so the verification precedes the comparisons.
-    RecordChecksums.verifyHeader(record, visitedKey.wrapRecord(record));
+    RecordChecksums.verifyHeader(record, visitedKey.loadSortKey(record));
     if (from.hasSortKey() && from.compareSortKey(record) > 0) {
       return !isReverse;
     }
@@ -73,18 +84,24 @@ final class PartitionScan {
     if (!view.observeWrite(version, visitedKey)) {
       if (cost.getStepCount() >= endStepCount) {
         hasMore = true;
-        lastSortKey = Records.copySortKey(record);
+        lastRecord = record;
       }
       return !hasMore;
     }
-    byte[] sortKey = Records.copySortKey(record);
-    byte[] value = RecordChecksums.copyValue(version);
-    rows.add(
-        new Row(sortKey, Records.getVersion(version), value, Records.getExpiryMillis(version)));
-    lastSortKey = sortKey;
+    rows.startElement();
+    int offset = rows.addBytes(visitedKey.sortKeySize);
+    System.arraycopy(
+        visitedKey.bytes,
+        visitedKey.sortKeyOffset,
+        rows.getArray(),
+        offset,
+        visitedKey.sortKeySize);
+    RecordChecksums.encodeVersion(version, rows);
+    lastRecord = record;
     remainingRowCount--;
     cost.addSteps(ReadCost.ROW_STEP_COUNT);
-    remainingBytes -= RecordStore.ROW_OVERHEAD_BYTES + sortKey.length + value.length;
+    remainingBytes -=
+        RecordStore.ROW_OVERHEAD_BYTES + visitedKey.sortKeySize + Records.getValueSize(version);
     hasMore = cost.getStepCount() >= endStepCount;
     return !hasMore;
   }

@@ -2,6 +2,7 @@ package io.sealstore.transaction.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.sealstore.protocol.codec.EncodedListBuilder;
 
 /**
  * The two checksums of a version, which a read verifies before it uses it. That of the header also
@@ -38,6 +39,17 @@ final class RecordChecksums {
     byte[] value = Records.copyValue(version);
     verifyValue(version, value, 0);
     return value;
+  }
+
+  /** Adds the fields that a value and a row of a reply end with: version, value and expiry time. */
+  static void encodeVersion(long version, EncodedListBuilder output) {
+    int valueSize = Records.getValueSize(version);
+    output.addLong(Records.getVersion(version));
+    int offset = output.addBytes(valueSize);
+    NativeMemory.copyToArray(
+        Records.getValueAddress(version), output.getArray(), offset, valueSize);
+    verifyValue(version, output.getArray(), offset);
+    output.addVarint(Records.getExpiryMillis(version));
   }
 
   /** Verifies the copy of the value at {@code offset}. */

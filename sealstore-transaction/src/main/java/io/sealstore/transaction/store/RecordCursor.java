@@ -171,6 +171,7 @@ public final class RecordCursor {
   private boolean visitHead(Head head, RecordVisitor visitor) {
     int order = lastKey == null ? 1 : head.key().comparePartition(lastKey);
     int bucket = BucketRange.getBucket(head.key().partitionHash);
+    visitedKey.copyPrefix(head.key());
     if (!RecordIndex.isPartitionHeader(head.block())) {
       return order <= 0 || visitRecord(head.block(), bucket, visitor);
     }
@@ -192,16 +193,16 @@ public final class RecordCursor {
   /** Returns whether to continue, and otherwise saves the position. */
   private boolean visitRecord(long record, int bucket, RecordVisitor visitor) {
     long startStepCount = store.getReadCost().getStepCount();
-    long version = view.findLastWrite(record, visitedKey.wrapRecord(record));
+    long version = view.findLastWrite(record, visitedKey.loadSortKey(record));
     remainingVisitCount -= (int) (store.getReadCost().getStepCount() - startStepCount);
     boolean shouldContinue = remainingVisitCount > 0;
     if (includesExpired ? SnapshotView.isPut(version) : view.isPresent(version, visitedKey)) {
-      int keySize = Records.getEncodedKeySize(record);
+      int keySize = visitedKey.getSize();
       int valueSize = Records.getValueSize(version);
       if (buffer.length < keySize + valueSize) {
         buffer = new byte[SlabAllocator.roundUpSize(keySize + valueSize)];
       }
-      Records.copyEncodedKey(record, buffer);
+      System.arraycopy(visitedKey.bytes, 0, buffer, 0, keySize);
       NativeMemory.copyToArray(Records.getValueAddress(version), buffer, keySize, valueSize);
       RecordChecksums.verifyValue(version, buffer, keySize);
       shouldContinue &=

@@ -3,8 +3,8 @@ package io.sealstore.transaction.store;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
-import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.EncodedListBuilder;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.SortKeyRange;
@@ -58,6 +58,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final ReadCost readCost = new ReadCost();
   private final KeySlice readKey = new KeySlice();
   private final LongList readLocators = new LongList();
+  private final EncodedListBuilder listBuilder = new EncodedListBuilder();
   private long lastPosition = 1;
   private boolean isClosed;
 
@@ -281,7 +282,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** As {@link SnapshotView#getValue}, for a caller that commits nothing. */
   public VersionedValue getValue(Key key, long snapshot) {
-    return openView(snapshot, Validity.NO_PIN).getValue(key, Limits.MAX_VALUE_BYTES);
+    return openView(snapshot, Validity.NO_PIN).getValue(key);
   }
 
   /** As {@link SnapshotView#scanPartition}, for a caller that commits nothing. */
@@ -335,6 +336,15 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       BucketRange buckets, Key table, long snapshot, byte[] resumeToken) {
     return new RecordCursor(
         this, buckets, snapshot, table, /* includesExpired= */ false, resumeToken);
+  }
+
+  /**
+   * Returns an empty builder for the values of a reply. It is valid until the next call or scan.
+   */
+  public EncodedListBuilder startList() {
+    flushWrites();
+    listBuilder.startList();
+    return listBuilder;
   }
 
   /** Returns the counter of the work of all reads. */

@@ -1,8 +1,10 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.protocol.transaction.Mutation.NO_EXPIRY;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.codec.EncodedListBuilder;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SortKeyRange;
@@ -11,10 +13,14 @@ import io.sealstore.protocol.transaction.VersionedValue;
 
 /**
  * The records of a store as one request sees them at one snapshot. It hides those that have expired
- * there, and notes how the request's result depends on time (rule 13).
+ * there, and notes how the request's result depends on time (rule 13). Its package-private methods
+ * must follow a call of {@link RecordStore#prepareRead}.
  */
 public final class SnapshotView {
   private final RecordStore store;
+  private final RecordIndex index;
+  private final UndoLog undoLog;
+  private final ReadCost cost;
   private final long snapshot;
   private final LogTime time;
   private final long pinId;
@@ -24,6 +30,9 @@ public final class SnapshotView {
 
   SnapshotView(RecordStore store, long snapshot, long pinId) {
     this.store = store;
+    this.index = store.getIndex();
+    this.undoLog = store.getUndoLog();
+    this.cost = store.getReadCost();
     this.snapshot = snapshot;
     this.time = store.getTimeHistory().findTime(snapshot);
     this.pinId = pinId;
@@ -44,23 +53,44 @@ public final class SnapshotView {
   }
 
   /**
-   * Returns the value of {@code key}, or {@link VersionedValue#OMITTED} if it exceeds {@code
-   * maxBytes}. An absent key has version 0, and an expiry time if its record awaits a purge.
+   * Adds the {@link VersionedValue} of {@code key} to {@code values}, and returns the size of its
+   * value. If that exceeds {@code maxBytes}, it adds nothing. An absent key has version 0, and an
+   * expiry time if its record awaits a purge.
    */
-  public VersionedValue getValue(Key key, int maxBytes) {
+  public int encodeValue(Key key, int maxBytes, EncodedListBuilder values) {
+    store.prepareRead(snapshot);
     KeySlice slice = store.wrapReadKey(key);
     long write = findLastWrite(findRecord(slice), slice);
     if (!observeWrite(write, slice)) {
-      return isPut(write)
-          ? new VersionedValue(0, KeySlice.NO_BYTES, Records.getExpiryMillis(write))
-          : VersionedValue.ABSENT;
+      encodeEmptyValue(
+          /* version= */ 0, isPut(write) ? Records.getExpiryMillis(write) : NO_EXPIRY, values);
+      return 0;
     }
-    return Records.getValueSize(write) > maxBytes
-        ? VersionedValue.OMITTED
-        : new VersionedValue(
-            Records.getVersion(write),
-            RecordChecksums.copyValue(write),
-            Records.getExpiryMillis(write));
+    int valueSize = Records.getValueSize(write);
+    if (valueSize <= maxBytes) {
+      values.startElement();
+      RecordChecksums.encodeVersion(write, values);
+    }
+    return valueSize;
+  }
+
+  /** Adds {@link VersionedValue#OMITTED} to {@code values}. */
+  public static void encodeOmittedValue(EncodedListBuilder values) {
+    encodeEmptyValue(VersionedValue.OMITTED.version(), NO_EXPIRY, values);
+  }
+
+  private static void encodeEmptyValue(long version, long expiryMillis, EncodedListBuilder values) {
+    values.startElement();
+    values.addLong(version);
+    var _ = values.addBytes(0);
+    values.addVarint(expiryMillis);
+  }
+
+  /** Returns the value that {@link #encodeValue} adds. */
+  public VersionedValue getValue(Key key) {
+    EncodedListBuilder values = store.startList();
+    var _ = encodeValue(key, Integer.MAX_VALUE, values);
+    return values.buildList(VersionedValue.class).getFirst();
   }
 
   /**
@@ -70,20 +100,19 @@ public final class SnapshotView {
   public ScanResult scanPartition(
       Key partition, SortKeyRange range, boolean isReverse, int limit, int maxBytes) {
     store.prepareRead(snapshot);
-    return new PartitionScan(this, store.getReadCost(), partition, range, isReverse)
-        .collectRows(store.getIndex(), limit, maxBytes);
+    return new PartitionScan(this, cost, store.startList(), partition, range, isReverse)
+        .collectRows(index, limit, maxBytes);
   }
 
   /** Returns the newest version of {@code key}, whatever its position, or {@code NULL}. */
   long findRecord(KeySlice key) {
-    store.prepareRead(snapshot);
-    store.getReadCost().addSteps(ReadCost.ROW_STEP_COUNT);
-    return store.getIndex().findRecordForRead(key);
+    cost.addSteps(ReadCost.ROW_STEP_COUNT);
+    return index.findRecordForRead(key);
   }
 
   /** Returns the put or tombstone of {@code record} at the snapshot. Both can be {@code NULL}. */
   long findLastWrite(long record, KeySlice key) {
-    return record == NULL ? NULL : store.getUndoLog().findLastWrite(record, key, snapshot);
+    return record == NULL ? NULL : undoLog.findLastWrite(record, key, snapshot);
   }
 
   /** Returns whether {@code write}, a result of {@link #findLastWrite}, is a present record. */
@@ -120,10 +149,10 @@ public final class SnapshotView {
     }
     if (Records.isTombstone(write) && Records.getVersion(write) > position) {
       long deletePosition = Records.getVersion(write);
-      long removed = store.getUndoLog().findLastWrite(record, key, deletePosition - 1);
+      long removed = undoLog.findLastWrite(record, key, deletePosition - 1);
       // A put and a delete at one position, such as a fence, are not the removal of that record.
       if (isPut(removed)
-          && removed == store.getUndoLog().getPredecessor(write)
+          && removed == undoLog.getPredecessor(write)
           && isExpiredAt(deletePosition, removed, key)) {
         write = removed;
       }

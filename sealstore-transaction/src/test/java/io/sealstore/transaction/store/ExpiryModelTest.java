@@ -166,7 +166,7 @@ class ExpiryModelTest {
     Key key = drawKey();
     SnapshotView view = store.openView(snapshot, pinId);
 
-    VersionedValue actual = view.getValue(key, Integer.MAX_VALUE);
+    VersionedValue actual = view.getValue(key);
 
     VersionedValue expected = model.getState(snapshot).records().get(key);
     if (expected == null) {
