@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
 final class OnsaleData {
   private static final Key EVENT_COUNT_KEY = Key.of("bench", "onsale-event-count");
 
-  private static final int LOADER_COUNT = 32;
+  /** Each has a transaction of 75 kB in flight, which takes two round trips and an fsync. */
+  private static final int LOADER_COUNT = 128;
+
   private static final int PROGRESS_INTERVAL_SECTIONS = 6000;
 
   private final Store store;

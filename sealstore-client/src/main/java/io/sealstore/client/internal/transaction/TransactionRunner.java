@@ -13,10 +13,8 @@ import io.sealstore.client.Retry;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
-import io.sealstore.client.internal.request.StageWait;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Contention;
-import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.IdempotencyRecord.RefusalCause;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -34,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
 final class TransactionRunner<T extends @Nullable Object>
-    implements TransactionContext, Commit.Listener, Validation.Listener {
+    implements TransactionContext, FunctionRun.Listener, Commit.Listener, Validation.Listener {
   private final Session session;
   private final TransactionOptions options;
   private final long deadlineNanos;
@@ -45,6 +43,7 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
   private Attempt attempt = new Attempt(this);
+  private FunctionRun<T> run;
 
   /** Null until an attempt has conflicted. */
   private @Nullable Contender contender;
@@ -54,18 +53,8 @@ final class TransactionRunner<T extends @Nullable Object>
   /** From the first read of the last attempt to its commit request. */
   private long attemptNanos;
 
-  private @Nullable CompletableFuture<VersionedValue> idempotencyLookup;
-  private @Nullable VersionedValue idempotencyRecord;
-
   private final @Nullable KeyedCall<T> keyedCall;
   private @Nullable CommitReply conflictReply;
-
-  /** Whether the deadline can end the wait for the stage of the current attempt's function. */
-  private boolean isAwaitingStage;
-
-  private @Nullable StageWait stageWait;
-  private @Nullable T functionValue;
-  private @Nullable Throwable functionError;
 
   TransactionRunner(
       Session session,
@@ -82,6 +71,7 @@ final class TransactionRunner<T extends @Nullable Object>
         key == null
             ? null
             : new KeyedCall<T>(session, options, key, deadlineNanos, retries, result);
+    this.run = new FunctionRun<>(attempt, keyedCall, this, result);
     prepareLastAttempt();
   }
 
@@ -131,7 +121,7 @@ final class TransactionRunner<T extends @Nullable Object>
       throw new IllegalStateException("runTransaction commits when its function returns");
     }
     attempt.writes.rejectStoredResult();
-    attempt.calls.close(() -> sealAttempt(null, null));
+    run.endFunction(null, null);
     return result.thenApply(TransactionResult::position);
   }
 
@@ -191,10 +181,7 @@ final class TransactionRunner<T extends @Nullable Object>
 
   @Override
   public void limitStageWait() {
-    if (isAwaitingStage && stageWait == null) {
-      stageWait = new StageWait(session, deadlineNanos, this::abandonAttempt);
-      session.dispatcher.startWait(stageWait);
-    }
+    run.limitStageWait();
   }
 
   @Override
@@ -223,114 +210,15 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void startAttempt() {
-    Attempt started = attempt;
-    idempotencyRecord = null;
-    stageWait = null;
-    if (keyedCall != null) {
-      idempotencyLookup = deferIdempotencyRead(started, keyedCall.recordKey);
-    }
-    started.holdReads();
-    try {
-      CompletionStage<T> stage = requireNonNull(function).apply(new ReadWriteView(started));
-      isAwaitingStage = !(stage instanceof BlockingStage);
-      // Unlike whenComplete, handle creates no exception with a stack trace for a failed stage.
-      var unused = stage.handle(this::handleFunctionResult);
-    } catch (Throwable error) {
-      handleFunctionResult(null, error);
-    } finally {
-      started.releaseReads();
-    }
-    if (!started.hasSentRead()) {
-      limitStageWait();
-    }
+    run.startFunction(requireNonNull(function));
   }
 
-  /** The function's stage is still incomplete, and its result will be ignored. */
-  private void abandonAttempt(NotAppliedException failure) {
-    NotAppliedException readFailure = attempt.getFailure();
-    attempt.endAttempt();
-    handleFailure(
-        readFailure != null && readFailure.getReason() == failure.getReason()
-            ? readFailure
-            : failure);
-  }
-
-  /**
-   * The function of a repeat sees no value, because the attempt ends before its first read does.
-   */
-  private static CompletableFuture<VersionedValue> deferIdempotencyRead(
-      Attempt attempt, Key recordKey) {
-    var read =
-        new KeyRead<>(
-            attempt,
-            /* isTracked= */ true,
-            List.of(recordKey),
-            /* maxBytes= */ Long.MAX_VALUE,
-            (keys, values) -> values[0]);
-    attempt.deferRead(read);
-    return read.result.whenComplete((record, error) -> {
-      if (error != null || IdempotencyRecord.isOutcome(record)) {
-        attempt.endAttempt();
-      }
-    });
-  }
-
-  /** Runs on the thread that completed the function's stage. */
-  private @Nullable Void handleFunctionResult(@Nullable T value, @Nullable Throwable error) {
-    attempt.calls.close(() -> sealAttempt(value, error));
-    return null;
-  }
-
-  private void sealAttempt(@Nullable T value, @Nullable Throwable error) {
-    functionValue = value;
-    functionError =
-        Failures.unwrapError(error != null ? error : attempt.calls.getUnreportedFailure());
-    if (functionError == null) {
-      try {
-        if (keyedCall == null) {
-          attempt.writes.rejectStoredResult();
-        } else {
-          keyedCall.putRecord(attempt.writes);
-        }
-      } catch (IllegalArgumentException limitFailure) {
-        functionError = limitFailure;
-      }
-    }
-    attempt.writes.seal();
-    session.dispatcher.dispatchTask(this::awaitIdempotencyLookup, result);
-  }
-
-  private void awaitIdempotencyLookup() {
-    isAwaitingStage = false;
-    if (stageWait != null && !session.dispatcher.endWait(stageWait)) {
-      return; // The transaction has failed.
-    }
-    CompletableFuture<VersionedValue> lookup = idempotencyLookup;
-    if (lookup == null) {
-      finishAttempt();
-      return;
-    }
-    attempt.runDeferredRead();
-    var unused =
-        lookup.handle((record, error) -> {
-          if (error != null || IdempotencyRecord.isOutcome(record)) {
-            // The key may have been deleted since the snapshot, so its read is validated too.
-            idempotencyRecord = error == null ? record : null;
-            functionError = Failures.unwrapError(error);
-            if (idempotencyRecord != null) {
-              attempt.retainRead(requireNonNull(keyedCall).recordKey);
-            }
-          }
-          finishAttempt();
-          return null;
-        });
-  }
-
-  private void finishAttempt() {
+  @Override
+  public void handleFunctionEnd() {
     attempt.endAttempt();
     NotAppliedException readFailure = attempt.getFailure();
     boolean isCommit =
-        functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty();
+        run.getError() == null && run.getKeyOutcome() == null && !attempt.writes.isEmpty();
     if (readFailure != null) {
       handleFailure(readFailure);
 
@@ -361,7 +249,7 @@ final class TransactionRunner<T extends @Nullable Object>
   /** The position of a result is as current as that of a snapshot would have been. */
   private void finishWithoutReads() {
     long minimumPosition = Math.max(session.getKnownPosition(), options.minimumPosition().value());
-    if (functionError != null || snapshotPolicy.isFreshEnough()) {
+    if (run.getError() != null || snapshotPolicy.isFreshEnough()) {
       returnWithoutWrites(minimumPosition);
       return;
     }
@@ -574,6 +462,7 @@ final class TransactionRunner<T extends @Nullable Object>
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
+    run = new FunctionRun<>(attempt, keyedCall, this, result);
     if (conflictReply != null) {
       attempt.acceptPrefetchedValues(failedAttempt.writes, conflictReply);
     }
@@ -582,7 +471,8 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void returnWithoutWrites(long snapshot) {
-    Throwable error = functionError;
+    Throwable error = run.getError();
+    VersionedValue keyOutcome = run.getKeyOutcome();
     Runnable report =
         error == null
             ? () -> completeTransaction(Kind.READ_ONLY, snapshot)
@@ -591,10 +481,10 @@ final class TransactionRunner<T extends @Nullable Object>
       report.run();
     } else if (error != null) {
       keyedCall.refuseRequest(RefusalCause.EXCEPTION, null, report);
-    } else if (idempotencyRecord != null) {
+    } else if (keyOutcome != null) {
       String detail = "the idempotency key has been deleted since the snapshot";
       keyedCall.acceptOutcome(
-          idempotencyRecord,
+          keyOutcome,
           () -> handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail)));
     } else {
       keyedCall.refuseRequest(RefusalCause.NO_WRITES, attempt.writes.getStoredResult(), report);
@@ -606,7 +496,7 @@ final class TransactionRunner<T extends @Nullable Object>
     result.complete(
         new TransactionResult<T>(
             kind,
-            functionValue,
+            run.getValue(),
             new Position(position),
             retries,
             kind == Kind.COMMITTED ? attempt.writes.getStoredResult() : null));
