@@ -1,5 +1,9 @@
 package io.sealstore.cli;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
@@ -8,6 +12,7 @@ import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -20,7 +25,8 @@ final class HostOptions {
       arity = "1..*",
       split = ",",
       paramLabel = "HOST",
-      description = "Names or IP addresses of the machines for all roles without their own list.")
+      description =
+          "Machines for all roles without their own list. HOST@SITE puts one into a site.")
   List<String> sharedHosts = new ArrayList<>();
 
   @Option(
@@ -59,6 +65,13 @@ final class HostOptions {
   LocalTopology selectTopology(TopologyOptions shape) {
     LocalTopology minimum = shape.applyTo(LocalTopology.createDefault(shape.getTolerance()));
     int groupSize = 2 * minimum.tolerance() + 1;
+    int siteCount =
+        getHosts(Role.READER).stream().anyMatch(host -> host.contains("@"))
+            ? groupHostsBySite(Role.READER).size()
+            : 0;
+    int readerReplicaCount =
+        requireNonNullElse(
+            shape.readerReplicaCount, Math.max(minimum.readerReplicaCount(), siteCount));
     int stripeCount =
         shape.stripeCount != null
             ? shape.stripeCount
@@ -69,30 +82,35 @@ final class HostOptions {
             minimum.tolerance(),
             stripeCount,
             Math.max(0, storageHosts.size() - stripeCount * groupSize),
-            Math.max(1, readerHosts.size() / minimum.readerReplicaCount()),
-            minimum.readerReplicaCount(),
-            gatewayHosts.isEmpty() ? minimum.gatewayCount() : gatewayHosts.size()));
+            Math.max(1, readerHosts.size() / readerReplicaCount),
+            readerReplicaCount,
+            gatewayHosts.isEmpty()
+                ? Math.max(minimum.gatewayCount(), 2 * siteCount)
+                : gatewayHosts.size()));
   }
 
   /**
    * Assigns the nodes round-robin, so that the members of a group or a shard, which are
-   * consecutive, get distinct hosts. Each host is a failure domain.
+   * consecutive, get distinct sites and hosts. Without sites, each host is a failure domain.
    */
   ClusterConfig createConfig(String clusterId, LocalTopology topology, Path dataDirectory) {
     checkHostCount(Role.LAYOUT, 2 * topology.tolerance() + 1);
     checkHostCount(Role.STORAGE, 2 * topology.tolerance() + 1);
     checkHostCount(Role.READER, topology.readerReplicaCount());
     checkHostCount(Role.GATEWAY, 1);
-    Map<List<String>, Integer> nodeCountsByList = new HashMap<>();
+    Map<List<List<String>>, Integer> nodeCountsByList = new HashMap<>();
     Map<String, Integer> nodeCountsByHost = new HashMap<>();
     List<NodeConfig> nodes = new ArrayList<>();
     for (NodeConfig node : topology.createConfig(clusterId).nodes()) {
-      List<String> hosts = getHosts(node.roles().getFirst());
-      String host = hosts.get((nodeCountsByList.merge(hosts, 1, Integer::sum) - 1) % hosts.size());
+      List<List<String>> sites = groupHostsBySite(node.roles().getFirst());
+      int index = nodeCountsByList.merge(sites, 1, Integer::sum) - 1;
+      List<String> hosts = sites.get(index % sites.size());
+      String[] hostAndSite = hosts.get(index / sites.size() % hosts.size()).split("@", 2);
+      String host = hostAndSite[0];
       int port =
           topology.basePort()
               + LocalTopology.PORTS_PER_NODE * (nodeCountsByHost.merge(host, 1, Integer::sum) - 1);
-      nodes.add(
+      var placed =
           new NodeConfig(
               node.id(),
               new Address(host, port),
@@ -100,7 +118,8 @@ final class HostOptions {
               dataDirectory.resolve(node.id()).toString(),
               host,
               node.shard(),
-              new Address(host, port + 1)));
+              new Address(host, port + 1));
+      nodes.add(hostAndSite.length == 1 ? placed : placed.withSite(hostAndSite[1]));
     }
     return new ClusterConfig(
         clusterId,
@@ -109,6 +128,15 @@ final class HostOptions {
         topology.shardCount(),
         null,
         nodes);
+  }
+
+  /** Hosts without a site form one group. */
+  private List<List<String>> groupHostsBySite(Role role) {
+    return List.copyOf(
+        getHosts(role).stream()
+            .collect(
+                groupingBy(host -> host.replaceFirst("[^@]*", ""), LinkedHashMap::new, toList()))
+            .values());
   }
 
   private List<String> getHosts(Role role) {

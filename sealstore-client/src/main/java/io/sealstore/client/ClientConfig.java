@@ -31,6 +31,7 @@ public final class ClientConfig {
   private final String identityName;
   private final boolean isInsecureAllowed;
   private final @Nullable String preferredGatewayId;
+  private final @Nullable String site;
 
   /**
    * Selects {@code cluster}, whose relative paths refer to {@code clusterFile}.
@@ -47,19 +48,22 @@ public final class ClientConfig {
         new FileSource(cluster, clusterFile, clusterFile.toFile().lastModified()),
         identityName,
         isInsecureAllowed,
-        preferredGatewayId);
+        preferredGatewayId,
+        null);
   }
 
   private ClientConfig(
       Source source,
       String identityName,
       boolean isInsecureAllowed,
-      @Nullable String preferredGatewayId) {
+      @Nullable String preferredGatewayId,
+      @Nullable String site) {
     ClusterConfig.checkIdentifier("identity", identityName);
     this.source = source;
     this.identityName = identityName;
     this.isInsecureAllowed = isInsecureAllowed;
     this.preferredGatewayId = preferredGatewayId;
+    this.site = site;
   }
 
   /**
@@ -92,12 +96,12 @@ public final class ClientConfig {
 
   /** Returns a copy that authenticates with the file {@code name.pem}. */
   public ClientConfig withIdentity(String name) {
-    return new ClientConfig(source, name, isInsecureAllowed, preferredGatewayId);
+    return new ClientConfig(source, name, isInsecureAllowed, preferredGatewayId, site);
   }
 
   /** Returns a copy that does, or does not, connect without TLS to other machines. */
   public ClientConfig withInsecureAllowed(boolean isAllowed) {
-    return new ClientConfig(source, identityName, isAllowed, preferredGatewayId);
+    return new ClientConfig(source, identityName, isAllowed, preferredGatewayId, site);
   }
 
   /**
@@ -112,7 +116,18 @@ public final class ClientConfig {
       throw new IllegalArgumentException(
           "node=" + gateway + " is not among gateways=" + gatewayIds);
     }
-    return new ClientConfig(source, identityName, isInsecureAllowed, gateway);
+    return new ClientConfig(source, identityName, isInsecureAllowed, gateway, site);
+  }
+
+  /**
+   * Returns a copy whose connections spread over the gateways of {@code name}, a {@code site} of
+   * the cluster file. They use other sites only while those gateways fail or are slow.
+   */
+  public ClientConfig withSite(String name) {
+    if (name.isEmpty() || cluster().toTopology().getNodeIds(Role.GATEWAY, name).isEmpty()) {
+      throw new IllegalArgumentException("site=" + name + " has no gateway in the cluster file");
+    }
+    return new ClientConfig(source, identityName, isInsecureAllowed, preferredGatewayId, name);
   }
 
   /** Returns the name of the identity's file without {@code .pem}. */
@@ -141,7 +156,7 @@ public final class ClientConfig {
    */
   public ClientConfig reloadCluster() {
     return new ClientConfig(
-        loadFile(clusterFile()), identityName, isInsecureAllowed, preferredGatewayId);
+        loadFile(clusterFile()), identityName, isInsecureAllowed, preferredGatewayId, site);
   }
 
   /**
@@ -195,6 +210,10 @@ public final class ClientConfig {
     return preferredGatewayId;
   }
 
+  @Nullable String getSite() {
+    return site;
+  }
+
   List<String> listGatewayIds() {
     return source instanceof AddressSource gateways
         ? List.copyOf(indexAddresses(gateways).keySet())
@@ -208,7 +227,7 @@ public final class ClientConfig {
   }
 
   private static ClientConfig createDefault(Source source) {
-    return new ClientConfig(source, Access.READ_WRITE.toString(), false, null);
+    return new ClientConfig(source, Access.READ_WRITE.toString(), false, null, null);
   }
 
   private static List<Address> parseAddresses(String text) {

@@ -2,12 +2,14 @@ package io.sealstore.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Event-loop threads that any number of connections and asynchronous clients share. */
@@ -26,11 +28,12 @@ public final class ClientPool implements AutoCloseable {
     preferredGatewayId = config.getPreferredGatewayId();
     group = EventLoops.createGroup("sealstore-client", threadCount);
     group.forEach(loop -> threads.add(new ClientThread((EventLoop) loop, addresses, gatewayIds)));
-    watcher =
-        config.hasClusterFile()
-            ? new ClusterFileWatcher(
-                config, cluster -> threads.forEach(thread -> thread.updateCluster(cluster)))
-            : null;
+    Consumer<ClusterConfig> updater =
+        cluster -> threads.forEach(thread -> thread.updateCluster(cluster, config.getSite()));
+    if (config.getSite() != null) {
+      updater.accept(config.cluster());
+    }
+    watcher = config.hasClusterFile() ? new ClusterFileWatcher(config, updater) : null;
   }
 
   /** Returns a pool with {@code threadCount} daemon threads and no connections. */

@@ -48,10 +48,13 @@ final class ClientThread implements ClientHost {
         host.getTermination());
   }
 
-  void updateCluster(ClusterConfig cluster) {
+  void updateCluster(ClusterConfig cluster, @Nullable String site) {
     host.execute(() -> {
       host.updateAddresses(cluster.toSocketAddresses());
       core.setGatewayIds(cluster.toTopology().getNodeIds(Role.GATEWAY));
+      if (site != null) {
+        core.setLocalGatewayIds(cluster.toTopology().getNodeIds(Role.GATEWAY, site));
+      }
     });
   }
 

@@ -1,8 +1,11 @@
 package io.sealstore.log;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.runtime.Environment;
+import java.util.Set;
 
 /** What every role of one incarnation of a node shares. */
 public record NodeContext(
@@ -34,5 +37,13 @@ public record NodeContext(
   /** Returns the current topology. A role that keeps a part of it must listen for changes. */
   public Topology getTopology() {
     return topologies.getTopology();
+  }
+
+  /** Returns the nodes with {@code role} in this node's site. Outside a cluster, that is none. */
+  public Set<String> listLocalNodeIds(Role role) {
+    return getTopology().nodes().stream()
+        .filter(node -> node.id().equals(environment.getSelf().nodeId()))
+        .flatMap(node -> getTopology().getNodeIds(role, node.site()).stream())
+        .collect(toSet());
   }
 }

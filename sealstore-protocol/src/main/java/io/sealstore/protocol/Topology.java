@@ -16,8 +16,14 @@ public record Topology(
    *
    * @param failureDomain nodes with the same value can fail together
    * @param shard the shard of the node's reader, if it has that role
+   * @param site nodes with the same value prefer each other; empty in a cluster without sites
    */
-  public record Node(String id, List<Role> roles, String failureDomain, int shard) {
+  public record Node(String id, List<Role> roles, String failureDomain, int shard, String site) {
+    /** Creates a node of a cluster without sites. */
+    public Node(String id, List<Role> roles, String failureDomain, int shard) {
+      this(id, roles, failureDomain, shard, "");
+    }
+
     public boolean hasRole(Role role) {
       return roles.contains(role);
     }
@@ -36,5 +42,10 @@ public record Topology(
 
   public List<String> getNodeIds(Role role) {
     return getNodes(role).stream().map(Node::id).toList();
+  }
+
+  /** Returns the nodes with {@code role} in {@code site}, which are all if there are no sites. */
+  public List<String> getNodeIds(Role role, String site) {
+    return getNodes(role).stream().filter(node -> node.site().equals(site)).map(Node::id).toList();
   }
 }

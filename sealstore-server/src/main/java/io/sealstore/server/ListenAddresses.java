@@ -31,9 +31,8 @@ final class ListenAddresses {
         node.shard(),
         httpAddress,
         resolveAddress(node.address(), node.listenAddress(), usesTls),
-        httpAddress == null
-            ? null
-            : resolveAddress(httpAddress, node.httpListenAddress(), usesTls));
+        httpAddress == null ? null : resolveAddress(httpAddress, node.httpListenAddress(), usesTls),
+        node.site());
   }
 
   /**

@@ -26,8 +26,12 @@ final class SteadyClient {
   private long maxLatencyNanos;
 
   SteadyClient(SimulatedCluster cluster, Duration maxInterval) {
+    this(cluster, cluster.connectClient(), maxInterval);
+  }
+
+  SteadyClient(SimulatedCluster cluster, SimulatedClient client, Duration maxInterval) {
     this.maxIntervalNanos = maxInterval.toNanos();
-    this.client = cluster.connectClient();
+    this.client = client;
     this.simulation = cluster.getSimulation();
     startTransaction();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -95,7 +96,34 @@ class InitCommandTest {
   }
 
   @Test
+  void placesEveryRoleInEverySite() throws Exception {
+    runCommand(
+            "init",
+            "--dir",
+            directory,
+            "--insecure",
+            "--stripes=2",
+            "--shards=2",
+            "--hosts=a1@a,a2@a,a3@a,b1@b,c1@c,c2@c")
+        .assertSuccess();
+
+    Topology topology = loadConfig().toTopology();
+    for (String site : List.of("a", "b", "c")) {
+      assertThat(topology.getNodeIds(Role.LAYOUT, site)).hasSize(1);
+      assertThat(topology.getNodeIds(Role.STORAGE, site)).hasSize(2);
+      assertThat(topology.getNodeIds(Role.GATEWAY, site)).hasSize(2);
+      assertThat(topology.getNodeIds(Role.READER, site))
+          .extracting(id -> topology.getNode(id).shard())
+          .containsExactly(0, 1);
+    }
+    assertThat(topology.nodes()).allMatch(node -> node.failureDomain().equals(node.site()));
+  }
+
+  @Test
   void writesNothingForInvalidHosts() throws Exception {
+    runCommand("init", "--dir", directory, "--hosts=a@x,b@y,c").assertFailure("have no site");
+    runCommand("init", "--dir", directory, "--hosts=a@x,b@y,c@y")
+        .assertFailure("distinct failure domains");
     runCommand("init", "--dir", directory, "--hosts=a,b").assertFailure("at least 3 hosts");
     runCommand("init", "--dir", directory, "--hosts=a,b,c:7400").assertFailure("host=\"c:7400\"");
 

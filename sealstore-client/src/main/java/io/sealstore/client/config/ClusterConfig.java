@@ -61,6 +61,12 @@ public record ClusterConfig(
       checkRange("bind_interval_micros", bindIntervalMicros, 0, MAX_BIND_INTERVAL_MICROS);
     }
     nodes = List.copyOf(nodes);
+    if (nodes.stream().map(node -> node.site() == null).distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          "nodes="
+              + nodes.stream().filter(node -> node.site() == null).map(NodeConfig::id).toList()
+              + " have no site, but other nodes have one");
+    }
     checkDistinct("id", nodes.stream().map(NodeConfig::id));
     checkDistinct(
         "address", nodes.stream().flatMap(node -> Stream.of(node.address(), node.httpAddress())));

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpAddress where the node serves HTTP; by default nowhere
  * @param listenAddress what the node binds, if a container or NAT maps {@code address} to another
  * @param httpListenAddress the same for {@code httpAddress}
+ * @param site the zone or data center of the node, which replaces {@code failureDomain}
  */
 public record NodeConfig(
     @JsonProperty(required = true) String id,
@@ -28,7 +29,8 @@ public record NodeConfig(
     @Nullable Integer shard,
     @Nullable Address httpAddress,
     @Nullable Address listenAddress,
-    @Nullable Address httpListenAddress) {
+    @Nullable Address httpListenAddress,
+    @Nullable String site) {
 
   /** Rejects values that are wrong regardless of the other nodes. */
   public NodeConfig {
@@ -37,6 +39,17 @@ public record NodeConfig(
     if (roles.isEmpty() || roles.stream().distinct().count() < roles.size()) {
       throw new IllegalArgumentException(
           "roles=" + roles + " of node id=" + id + " is empty or repeats a role");
+    }
+    if (site != null) {
+      ClusterConfig.checkIdentifier("site", site);
+      if (failureDomain != null) {
+        throw new IllegalArgumentException(
+            "node id="
+                + id
+                + " has site="
+                + site
+                + ", which is its failure domain, and a failure_domain");
+      }
     }
     if (dataDirectory.isBlank()) {
       throw new IllegalArgumentException("data_directory of node id=" + id + " is empty");
@@ -64,7 +77,7 @@ public record NodeConfig(
       @Nullable String failureDomain,
       @Nullable Integer shard,
       @Nullable Address httpAddress) {
-    this(id, address, roles, dataDirectory, failureDomain, shard, httpAddress, null, null);
+    this(id, address, roles, dataDirectory, failureDomain, shard, httpAddress, null, null, null);
   }
 
   /** Returns this node at another address. */
@@ -78,7 +91,23 @@ public record NodeConfig(
         shard,
         httpAddress,
         listenAddress,
-        httpListenAddress);
+        httpListenAddress,
+        site);
+  }
+
+  /** Returns this node in {@code newSite}, which is also its failure domain. */
+  public NodeConfig withSite(String newSite) {
+    return new NodeConfig(
+        id,
+        address,
+        roles,
+        dataDirectory,
+        null,
+        shard,
+        httpAddress,
+        listenAddress,
+        httpListenAddress,
+        newSite);
   }
 
   /** Returns whether the node hosts {@code role}. */
@@ -96,10 +125,13 @@ public record NodeConfig(
   }
 
   Topology.Node toTopologyNode(boolean isHostDefaultDomain) {
+    String defaultDomain =
+        Objects.requireNonNullElse(site, isHostDefaultDomain ? address.host() : id);
     return new Topology.Node(
         id,
         roles,
-        Objects.requireNonNullElse(failureDomain, isHostDefaultDomain ? address.host() : id),
-        Objects.requireNonNullElse(shard, 0));
+        Objects.requireNonNullElse(failureDomain, defaultDomain),
+        Objects.requireNonNullElse(shard, 0),
+        Objects.requireNonNullElse(site, ""));
   }
 }

@@ -59,4 +59,9 @@ public final class ClientCore {
   public void setGatewayIds(List<String> gatewayIds) {
     gateways.setGatewayIds(gatewayIds);
   }
+
+  /** Makes the connections prefer {@code gatewayIds}. */
+  public void setLocalGatewayIds(List<String> gatewayIds) {
+    gateways.setLocalGatewayIds(gatewayIds);
+  }
 }

@@ -125,10 +125,12 @@ public final class EntryFetcher {
     List<String> memberIds = listMemberIds(fetch.query);
     List<String> nodeIds = new ArrayList<>(context.getTopology().getNodeIds(Role.STORAGE));
     Collections.shuffle(nodeIds, environment.getRandom());
+    Set<String> localIds = context.listLocalNodeIds(Role.STORAGE);
     nodeIds.sort(
         Comparator.comparing((String nodeId) -> !memberIds.contains(nodeId))
             .thenComparing(nodeId -> unresponsivePeers.contains(environment.getPeer(nodeId)))
-            .thenComparing(fetch.avoidedNodeId::equals));
+            .thenComparing(fetch.avoidedNodeId::equals)
+            .thenComparing(nodeId -> !localIds.contains(nodeId)));
     fetch.candidateNodeIds.addAll(nodeIds);
     sendRequest(fetch);
   }

@@ -1,6 +1,7 @@
 package io.sealstore.log.client;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.SubscribeEntries;
@@ -8,6 +9,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Keeps one replica of each stripe pushing its new entries to this node. */
 final class PushSubscriptions {
@@ -26,6 +28,7 @@ final class PushSubscriptions {
     this.tags = tags;
     this.subscriptionId = environment.createRequestId();
     context.layouts().addListener(_ -> renewSubscriptions());
+    environment.scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS, this::returnToOwnSite);
     environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::renewSubscriptions);
   }
 
@@ -68,6 +71,27 @@ final class PushSubscriptions {
     }
   }
 
+  /** A replica of this site may have joined or recovered. Otherwise a fetch switches again. */
+  private void returnToOwnSite() {
+    List<Group> stripes = context.layouts().getLayout().stripes();
+    Set<String> localIds = context.listLocalNodeIds(Role.STORAGE);
+    for (int index = 0; index < Math.min(stripes.size(), sourceNodeIds.size()); index++) {
+      if (isActive
+          && !localIds.contains(sourceNodeIds.get(index))
+          && stripes.get(index).getNodeIds().stream().anyMatch(localIds::contains)) {
+        sendSubscription(sourceNodeIds.set(index, ""), false);
+        renewSubscriptions();
+      }
+    }
+  }
+
+  private String drawSourceId(List<String> memberIds) {
+    List<String> localIds =
+        memberIds.stream().filter(context.listLocalNodeIds(Role.STORAGE)::contains).toList();
+    List<String> nodeIds = localIds.isEmpty() ? memberIds : localIds;
+    return nodeIds.get(environment.getRandom().nextInt(nodeIds.size()));
+  }
+
   private void renewSubscriptions() {
     if (!isActive) {
       return;
@@ -79,8 +103,7 @@ final class PushSubscriptions {
         sourceNodeIds.add("");
       }
       if (!memberIds.contains(sourceNodeIds.get(stripeIndex))) {
-        sourceNodeIds.set(
-            stripeIndex, memberIds.get(environment.getRandom().nextInt(memberIds.size())));
+        sourceNodeIds.set(stripeIndex, drawSourceId(memberIds));
       }
       sendSubscription(sourceNodeIds.get(stripeIndex), true);
     }

@@ -197,7 +197,7 @@ public sealed interface LayoutMessage extends Message {
    *
    * @param workingCount the gateways that complete commits and reads, or 0 while the sequencer is
    *     about to move
-   * @param medianLatencyNanos the median of their probe latencies
+   * @param medianLatencyNanos the median of their probe latencies in the receiver's site
    * @param silentIds the gateways that this server does not hear, which no other field includes
    */
   @WireId(150)

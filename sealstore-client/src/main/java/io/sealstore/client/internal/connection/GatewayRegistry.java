@@ -34,6 +34,7 @@ public final class GatewayRegistry {
   final WitnessKeeper witnessKeeper;
   private final Map<Peer, PeerOwner> ownersByPeer = new LinkedHashMap<>();
   private List<String> gatewayIds;
+  private List<String> localGatewayIds = List.of();
 
   public GatewayRegistry(
       Environment environment, ClientHost host, PauseAwareClock clock, List<String> gatewayIds) {
@@ -58,12 +59,21 @@ public final class GatewayRegistry {
     gatewayIds = List.copyOf(newGatewayIds);
   }
 
+  public void setLocalGatewayIds(List<String> newGatewayIds) {
+    localGatewayIds = List.copyOf(newGatewayIds);
+  }
+
   public void closeAllPeers() {
     List.copyOf(ownersByPeer.keySet()).forEach(this::closePeer);
   }
 
   List<String> getGatewayIds() {
     return gatewayIds;
+  }
+
+  /** Returns the gateways of the client's site, or all if it has none. */
+  List<String> getLocalGatewayIds() {
+    return localGatewayIds.isEmpty() ? gatewayIds : localGatewayIds;
   }
 
   Peer openPeer(String gatewayId, PeerOwner owner) {

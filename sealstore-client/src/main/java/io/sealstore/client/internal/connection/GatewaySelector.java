@@ -10,10 +10,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ranks the gateways for one connection: its assigned gateway first, and the others by rendezvous
- * hashing. It has a fixed random threshold for each gateway, and uses the first whose weight is
- * above that. So a change of one weight moves only that share of the connections, and always the
- * same ones.
+ * Ranks the gateways for one connection: its assigned gateway, then its site, and otherwise by
+ * rendezvous hashing. It has a fixed random threshold for each gateway, and uses the first whose
+ * weight is above that. So a change of one weight moves only that share of the connections, and
+ * always the same ones.
  */
 final class GatewaySelector {
   /** Bounds the gateways to which one machine's connections move, because each peer costs CPU. */
@@ -95,16 +95,16 @@ final class GatewaySelector {
   }
 
   private Comparator<String> createRanking() {
+    List<String> localIds = registry.getLocalGatewayIds();
     String assignedId =
         preferredGatewayId != null && registry.getGatewayIds().contains(preferredGatewayId)
             ? preferredGatewayId
-            : registry
-                .getGatewayIds()
-                .get(Math.floorMod(assignedIndex, registry.getGatewayIds().size()));
+            : localIds.get(Math.floorMod(assignedIndex, localIds.size()));
     return Comparator.comparing((String id) -> !failedIds.contains(id))
         .thenComparing(id -> !isUnavailable(id))
         .thenComparing(id -> acceptsConnection(id, weights))
         .thenComparing(assignedId::equals)
+        .thenComparing(localIds::contains)
         .thenComparingLong(id -> createRandom(rankingSeed, id).nextLong());
   }
 

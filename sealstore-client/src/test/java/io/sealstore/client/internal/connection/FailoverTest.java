@@ -137,6 +137,23 @@ class FailoverTest {
   }
 
   @Test
+  void leavesItsSiteOnlyAfterAllOfItsGateways() {
+    cluster.core.setGatewayIds(IntStream.range(0, 20).mapToObj(index -> "g" + index).toList());
+    cluster.core.setLocalGatewayIds(List.of("g7", "g8", "g9"));
+    var unused = startRead("a");
+    List<String> gatewayIds = new ArrayList<>();
+
+    for (int count = 0; count < 4; count++) {
+      cluster.receiveRequest(ReadRequest.class);
+      gatewayIds.add(cluster.getLastGatewayId());
+      cluster.disconnectGateway();
+    }
+
+    assertThat(gatewayIds.subList(0, 3)).containsExactlyInAnyOrder("g7", "g8", "g9");
+    assertThat(gatewayIds).doesNotHaveDuplicates();
+  }
+
+  @Test
   void startsAtPreferredGatewayAndReturnsToIt() {
     var client = cluster.core.createClient(cluster.core.createChannel(0, "g1"));
     var first = client.beginTransaction(DEFAULT).get(Key.of("seat", "a"));

@@ -20,10 +20,10 @@ import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the epoch by whether commits and reads complete, and tells each gateway how the others do.
@@ -55,7 +55,7 @@ public final class ProgressMonitor {
 
   private List<String> workingGatewayIds = List.of();
   private List<String> stalledGatewayIds = List.of();
-  private @Nullable GatewaySummary summary;
+  private final Map<String, GatewaySummary> summariesBySite = new HashMap<>();
 
   /** The last time at which the epoch was not stalled. */
   private long progressNanos;
@@ -140,7 +140,7 @@ public final class ProgressMonitor {
             .collect(partitioningBy(nodeId -> isLogStalled() || isGatewayStalled(nodeId)));
     workingGatewayIds = gatewayIdsByStall.getOrDefault(false, List.of());
     stalledGatewayIds = gatewayIdsByStall.getOrDefault(true, List.of());
-    summary = null;
+    summariesBySite.clear();
 
     boolean isStalled =
         (isLogStalled() || stalledGatewayIds.size() > workingGatewayIds.size())
@@ -249,13 +249,12 @@ public final class ProgressMonitor {
         && node.hasRole(Role.GATEWAY)
         && layout.layoutServers().hasNode(selfId)
         && monitor.isUp(node.id())) {
-      summary = summary != null ? summary : createSummary();
-      sender.send(summary);
+      sender.send(summariesBySite.computeIfAbsent(node.site(), this::createSummary));
     }
   }
 
   /** Its size grows only with the number of gateways that are slow, stalled or down. */
-  private GatewaySummary createSummary() {
+  private GatewaySummary createSummary(String site) {
     int workingCount = isMoveExpected ? 0 : workingGatewayIds.size();
     List<GatewayWeight> weights = new ArrayList<>();
     List<String> silentIds = new ArrayList<>();
@@ -271,12 +270,21 @@ public final class ProgressMonitor {
       }
     }
     long[] latenciesNanos =
-        workingGatewayIds.stream().mapToLong(id -> getState(id).latencyNanos()).sorted().toArray();
+        workingGatewayIds.stream()
+            .filter(id -> isInSite(id, site))
+            .mapToLong(id -> getState(id).latencyNanos())
+            .sorted()
+            .toArray();
     return new GatewaySummary(
         selfId,
         workingCount,
         latenciesNanos.length == 0 ? 0 : latenciesNanos[(latenciesNanos.length - 1) / 2],
         weights,
         silentIds);
+  }
+
+  private boolean isInSite(String nodeId, String site) {
+    Topology.Node node = cluster.findNode(nodeId);
+    return node != null && node.site().equals(site);
   }
 }

@@ -26,7 +26,10 @@ final class DomainReporter {
     List<Problem> problems = new ArrayList<>();
     nodesByGroup.forEach((group, nodes) -> {
       List<String> domains = nodes.stream().map(Topology.Node::failureDomain).distinct().toList();
-      int requiredCount = Math.min(nodes.size(), topology.tolerance() + 1);
+      // A cluster with sites must survive the loss of one, also with a single node of this group.
+      boolean hasSites = nodes.stream().anyMatch(node -> !node.site().isEmpty());
+      int requiredCount =
+          Math.min(hasSites ? Integer.MAX_VALUE : nodes.size(), topology.tolerance() + 1);
       if (domains.size() < requiredCount) {
         problems.add(
             new Problem(

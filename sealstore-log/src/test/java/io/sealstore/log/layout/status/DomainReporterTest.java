@@ -26,6 +26,16 @@ class DomainReporterTest {
   }
 
   @Test
+  void reportsOnlyReaderOfShardInClusterWithSites() {
+    List<Node> nodes = List.of(new Node("reader", List.of(Role.READER), "east", 0, "east"));
+
+    assertThat(DomainReporter.listProblems(new Topology("cluster", 1, 1, 1, nodes)))
+        .singleElement()
+        .asString()
+        .contains("readers of shard=0", "[east]");
+  }
+
+  @Test
   void acceptsSharedDomainIfEachGroupSurvivesItsLoss() {
     List<Role> roles = List.of(Role.GATEWAY, Role.READER);
     List<Node> nodes =

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +59,8 @@ public final class ReaderPool {
 
   public ReaderPool(NodeContext context) {
     this.environment = context.environment();
-    updateReaders(context.getTopology());
-    context.topologies().addListener(() -> updateReaders(context.getTopology()));
+    updateReaders(context);
+    context.topologies().addListener(() -> updateReaders(context));
     environment.addMessageHandler(ReaderProgress.class, this::handleReaderProgress);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addFlushHandler(FlushStage.READER_SELECTION, this::chooseReaders);
@@ -235,7 +236,8 @@ public final class ReaderPool {
     }
   }
 
-  private void updateReaders(Topology topology) {
+  private void updateReaders(NodeContext context) {
+    Topology topology = context.getTopology();
     List<Peer> peers = topology.getNodeIds(Role.READER).stream().map(environment::getPeer).toList();
     readersByPeer.keySet().retainAll(peers);
     readers.removeIf(reader -> !readersByPeer.containsKey(reader.peer));
@@ -247,6 +249,8 @@ public final class ReaderPool {
         readersByPeer.put(peer, reader);
       }
     }
+    Set<String> localIds = context.listLocalNodeIds(Role.READER);
+    readers.forEach(reader -> reader.isInOtherSite = !localIds.contains(reader.nodeId));
     cutShards();
   }
 
@@ -306,9 +310,12 @@ public final class ReaderPool {
   }
 
   private static boolean isPreferable(RemoteReader reader, @Nullable RemoteReader other) {
-    return other == null
-        || reader.isHealthierThan(other)
-        || (reader.getHealth() == other.getHealth() && reader.callCount < other.callCount);
+    if (other == null || reader.getHealth() != other.getHealth()) {
+      return other == null || reader.isHealthierThan(other);
+    }
+    return reader.isInOtherSite == other.isInOtherSite
+        ? reader.callCount < other.callCount
+        : other.isInOtherSite;
   }
 
   private void checkReaders() {
@@ -318,7 +325,9 @@ public final class ReaderPool {
     }
     history.addSnapshot(newestSnapshot);
     // The sort is stable, so the sources change only when a healthier reader exists.
-    readers.sort(Comparator.comparing(RemoteReader::getHealth));
+    readers.sort(
+        Comparator.comparing(RemoteReader::getHealth)
+            .thenComparing(reader -> reader.isInOtherSite));
     pollReaders();
     updateFullReaders();
     chooseReaders();

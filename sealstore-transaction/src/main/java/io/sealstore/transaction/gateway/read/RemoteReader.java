@@ -28,6 +28,10 @@ public final class RemoteReader {
 
   public final String nodeId;
   final Peer peer;
+
+  /** Whether it is in another site than the gateway. */
+  boolean isInOtherSite;
+
   BucketRange buckets = BucketRange.NONE;
   long snapshot;
 
