@@ -19,6 +19,10 @@ import picocli.CommandLine.Option;
 
 /** The hosts of a new cluster, and the assignment of its nodes to them. */
 final class HostOptions {
+  /**
+   * With more nodes, their heartbeats would take over 1,000 messages a second from the sequencer.
+   */
+  private static final int MAX_NODES_WITH_SHARED_SEQUENCERS = 100;
 
   @Option(
       names = "--hosts",
@@ -101,7 +105,7 @@ final class HostOptions {
     Map<List<List<String>>, Integer> nodeCountsByList = new HashMap<>();
     Map<String, Integer> nodeCountsByHost = new HashMap<>();
     List<NodeConfig> nodes = new ArrayList<>();
-    for (NodeConfig node : topology.createConfig(clusterId).nodes()) {
+    for (NodeConfig node : separateSequencers(topology.createConfig(clusterId).nodes())) {
       List<List<String>> sites = groupHostsBySite(node.roles().getFirst());
       int index = nodeCountsByList.merge(sites, 1, Integer::sum) - 1;
       List<String> hosts = sites.get(index % sites.size());
@@ -128,6 +132,21 @@ final class HostOptions {
         topology.shardCount(),
         null,
         nodes);
+  }
+
+  private static List<NodeConfig> separateSequencers(List<NodeConfig> nodes) {
+    if (nodes.size() <= MAX_NODES_WITH_SHARED_SEQUENCERS) {
+      return nodes;
+    }
+    List<NodeConfig> separateNodes = new ArrayList<>();
+    for (Role role : Role.values()) {
+      for (NodeConfig node : nodes.stream().filter(next -> next.hasRole(role)).toList()) {
+        String id = role == Role.SEQUENCER ? node.id().replace("layout", "sequencer") : node.id();
+        separateNodes.add(
+            new NodeConfig(id, node.address(), List.of(role), id, null, node.shard(), null));
+      }
+    }
+    return separateNodes;
   }
 
   /** Hosts without a site form one group. */

@@ -96,6 +96,18 @@ class InitCommandTest {
   }
 
   @Test
+  void separatesSequencersFromLayoutServersInLargeCluster() throws Exception {
+    runCommand("init", "--dir", directory, "--insecure", "--hosts=a,b,c", "--gateways=100")
+        .assertSuccess();
+
+    List<Topology.Node> sequencers = loadConfig().toTopology().getNodes(Role.SEQUENCER);
+    assertThat(sequencers).noneMatch(node -> node.hasRole(Role.LAYOUT));
+    assertThat(sequencers)
+        .extracting(Topology.Node::failureDomain)
+        .containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
   void placesEveryRoleInEverySite() throws Exception {
     runCommand(
             "init",

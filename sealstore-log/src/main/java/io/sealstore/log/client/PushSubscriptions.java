@@ -21,6 +21,7 @@ final class PushSubscriptions {
   private final List<String> sourceNodeIds = new ArrayList<>();
   private boolean isActive;
   private long nextSwitchNanos;
+  private long nextReturnNanos = Long.MIN_VALUE;
 
   PushSubscriptions(NodeContext context, TagRange tags) {
     this.context = context;
@@ -28,8 +29,12 @@ final class PushSubscriptions {
     this.tags = tags;
     this.subscriptionId = environment.createRequestId();
     context.layouts().addListener(_ -> renewSubscriptions());
-    environment.scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS, this::returnToOwnSite);
-    environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::renewSubscriptions);
+    environment.scheduleRepeatedly(
+        Timing.RETRY_INTERVAL_NANOS,
+        () -> {
+          returnToOwnSite();
+          renewSubscriptions();
+        });
   }
 
   long getSubscriptionId() {
@@ -73,14 +78,16 @@ final class PushSubscriptions {
 
   /** A replica of this site may have joined or recovered. Otherwise a fetch switches again. */
   private void returnToOwnSite() {
+    if (!isActive || environment.getNanoTime() < nextReturnNanos) {
+      return;
+    }
+    nextReturnNanos = environment.getNanoTime() + Timing.REFRESH_INTERVAL_NANOS;
     List<Group> stripes = context.layouts().getLayout().stripes();
     Set<String> localIds = context.listLocalNodeIds(Role.STORAGE);
     for (int index = 0; index < Math.min(stripes.size(), sourceNodeIds.size()); index++) {
-      if (isActive
-          && !localIds.contains(sourceNodeIds.get(index))
+      if (!localIds.contains(sourceNodeIds.get(index))
           && stripes.get(index).getNodeIds().stream().anyMatch(localIds::contains)) {
         sendSubscription(sourceNodeIds.set(index, ""), false);
-        renewSubscriptions();
       }
     }
   }

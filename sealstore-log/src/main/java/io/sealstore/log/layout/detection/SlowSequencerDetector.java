@@ -51,8 +51,10 @@ final class SlowSequencerDetector {
     SequencerHealth current =
         monitor.getHealth(cluster.getLayout().sequencer().nodeId()).sequencer();
     long nowNanos = environment.getNanoTime();
-    if (monitor.listLiveNodeIds(Role.SEQUENCER).stream()
-        .anyMatch(nodeId -> monitor.getHealth(nodeId).sequencer().isMuchFasterThan(current))) {
+    // The last report of a sequencer that this server does not hear may be outdated.
+    if (monitor.isUp(cluster.getLayout().sequencer())
+        && monitor.listLiveNodeIds(Role.SEQUENCER).stream()
+            .anyMatch(nodeId -> monitor.getHealth(nodeId).sequencer().isMuchFasterThan(current))) {
       lastSlowNanos = nowNanos;
     } else {
       lastFastNanos = nowNanos;
