@@ -22,10 +22,10 @@ import io.sealstore.transaction.checkpoint.EntryValidator;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;
 import io.sealstore.transaction.reader.Reader;
-import io.sealstore.transaction.replay.ConflictFilter;
-import io.sealstore.transaction.replay.HotKeys;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.reservation.ReservationQueue;
+import io.sealstore.transaction.sequencer.ConflictFilter;
+import io.sealstore.transaction.sequencer.HotKeys;
 
 /** Starts the roles of one incarnation, for the server and the simulator alike. */
 public final class NodeRoles {

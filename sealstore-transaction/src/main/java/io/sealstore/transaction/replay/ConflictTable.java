@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The recent writes, against which replay and the sequencer's filter check reads (rule 8). */
-final class ConflictTable {
+public final class ConflictTable {
 
   private static final int FIRST_GROUPING_VERSION = 3;
   private static final long NO_WRITE = 0;
@@ -27,7 +27,7 @@ final class ConflictTable {
   private final int maxRangeSteps;
   private int remainingRangeSteps;
 
-  ConflictTable(ReplayFormat format, int generationCount, int maxRangeSteps) {
+  public ConflictTable(ReplayFormat format, int generationCount, int maxRangeSteps) {
     this.writes =
         new Generations<>(generationCount, () -> new HashGeneration(format.writesPerGeneration()));
     this.olderWrites = new BatchSearch(writes);
@@ -43,7 +43,7 @@ final class ConflictTable {
   }
 
   /** Looks up the keys of a whole section. A table that does so must do it for every section. */
-  void searchSection(ConflictSection section) {
+  public void searchSection(ConflictSection section) {
     olderWrites.startSearch(section.getHashes(), section.getHashCount());
     for (int index = 0; index < section.getRecordCount(); index++) {
       RecordView record = section.getRecord(index);
@@ -63,13 +63,14 @@ final class ConflictTable {
   }
 
   /** Returns whether writes that these reads may conflict with have been evicted. */
-  boolean isSnapshotTooOld(long snapshot, boolean hasKeyReads, boolean hasRangeReads) {
+  public boolean isSnapshotTooOld(long snapshot, boolean hasKeyReads, boolean hasRangeReads) {
     return ((hasKeyReads || hasRangeReads) && snapshot < writes.getEvictedPosition())
         || (hasRangeReads && snapshot < sortKeys.getEvictedPosition());
   }
 
   /** As the other overload, for a record of the current section. */
-  @Nullable Outcome findConflict(ConflictSection section, RecordView record, int formatVersion) {
+  public @Nullable Outcome findConflict(
+      ConflictSection section, RecordView record, int formatVersion) {
     long snapshot = record.getSnapshot();
     long[] hashes = section.getHashes();
     int end = record.getReadEnd();
@@ -131,7 +132,7 @@ final class ConflictTable {
     return maxRangeSteps - remainingRangeSteps;
   }
 
-  void insertWrites(ConflictSection section, RecordView record, long position) {
+  public void insertWrites(ConflictSection section, RecordView record, long position) {
     insertHashes(section.getHashes(), record.getWriteStart(), record.getWriteEnd(), position);
     for (int index = record.getListStart(); index != record.getListEnd(); index++) {
       sortKeys
@@ -140,7 +141,7 @@ final class ConflictTable {
     }
   }
 
-  void insertWrite(Key key, long position) {
+  public void insertWrite(Key key, long position) {
     insertHashes(new long[] {key.getHash()}, 0, 1, position);
     if (key.getSortKeySize() > 0) {
       sortKeys.prepareInsert(position).appendList(position, SortKeyLists.encodeKey(key), 0);

@@ -102,7 +102,7 @@ public final class RestoreFence {
   }
 
   /** Returns whether {@code record} is one of a restore. */
-  static boolean isRestoreRecord(RecordView record) {
+  public static boolean isRestoreRecord(RecordView record) {
     return record.hasCounterUpdates() && findUpdate(record) != null;
   }
 

@@ -15,10 +15,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Short constructors of records. Each client id stands for one attempt. */
-final class TestRecords {
+public final class TestRecords {
   private TestRecords() {}
 
-  static TransactionRecord createRecord(
+  public static TransactionRecord createRecord(
       long clientId, long snapshotOffset, ReadSet reads, Key... writtenKeys) {
     long snapshot = Position.getSnapshotAt(snapshotOffset);
     List<Mutation> mutations =
@@ -27,17 +27,17 @@ final class TestRecords {
         new TransactionId(clientId, 0, 1), snapshot, snapshot, reads, mutations, List.of());
   }
 
-  static TransactionRecord createUpdate(long clientId, long snapshotOffset, Key key) {
+  public static TransactionRecord createUpdate(long clientId, long snapshotOffset, Key key) {
     return createRecord(clientId, snapshotOffset, readKeys(key), key);
   }
 
-  static TransactionRecord createCounterRecord(long clientId, CounterUpdate... updates) {
+  public static TransactionRecord createCounterRecord(long clientId, CounterUpdate... updates) {
     return new TransactionRecord(
         new TransactionId(clientId, 0, 1), 0, 0, ReadSet.EMPTY, List.of(), List.of(updates));
   }
 
   /** Removes from a batch the times that {@code version}, at most 3, does not have. */
-  static byte[] convertToVersion(int version, byte[] entry) {
+  public static byte[] convertToVersion(int version, byte[] entry) {
     int timesEnd = Integer.BYTES + EntryKind.PREFIX_BYTES + Integer.BYTES + 3 * Long.BYTES;
     int removedBytes = (version == 1 ? 3 : 2) * Long.BYTES;
     return Entries.wrap(new byte[entry.length - removedBytes])
@@ -48,11 +48,11 @@ final class TestRecords {
         .array();
   }
 
-  static ReadSet readKeys(Key... keys) {
+  public static ReadSet readKeys(Key... keys) {
     return new ReadSet(Arrays.stream(keys).mapToLong(Key::getHash).toArray(), List.of());
   }
 
-  static ReadSet readRange(Key from, Key to) {
+  public static ReadSet readRange(Key from, Key to) {
     var range = new SortKeyRange(from.getSortKeyBytes(), to.getSortKeyBytes());
     return new ReadSet(new long[0], List.of(new RangeRead(from.getPartitionHash(), range)));
   }

@@ -16,21 +16,21 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A replayer that receives its shard's part of each entry and keeps its records in a map. */
-final class TestShard implements MutationSink {
+public final class TestShard implements MutationSink {
   final Replayer replayer;
   final Map<Key, String> records = new TreeMap<>();
   private final BucketRange buckets;
 
-  TestShard(ReplayFormat format, BucketRange buckets) {
+  public TestShard(ReplayFormat format, BucketRange buckets) {
     this.replayer = new Replayer(format, buckets, new Metrics());
     this.buckets = buckets;
   }
 
-  List<Outcome> applyBatch(long offset, List<TransactionRecord> batch) {
+  public List<Outcome> applyBatch(long offset, List<TransactionRecord> batch) {
     return applyBatch(offset, BatchStamp.NONE, batch);
   }
 
-  List<Outcome> applyBatch(long offset, BatchStamp stamp, List<TransactionRecord> batch) {
+  public List<Outcome> applyBatch(long offset, BatchStamp stamp, List<TransactionRecord> batch) {
     byte[] entry = BatchEntry.encodeEntry(1, offset, stamp, batch);
     var tags = new TagRange(buckets.from(), buckets.to());
     replayer.applyBatch(offset, Entries.selectFragments(entry, tags), this);

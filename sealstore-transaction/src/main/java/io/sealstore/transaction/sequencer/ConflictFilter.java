@@ -1,4 +1,4 @@
-package io.sealstore.transaction.replay;
+package io.sealstore.transaction.sequencer;
 
 import io.sealstore.Position;
 import io.sealstore.log.sequencer.GrantFilter;
@@ -13,6 +13,8 @@ import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.FilterFormat.Refusal;
 import io.sealstore.transaction.format.RecordView;
+import io.sealstore.transaction.replay.ConflictTable;
+import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.reservation.ReservationQueue;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.sealstore.transaction.replay;
+package io.sealstore.transaction.sequencer;
 
 import static io.sealstore.transaction.replay.TestRecords.createCounterRecord;
 import static io.sealstore.transaction.replay.TestRecords.createRecord;
@@ -29,6 +29,9 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.RestoreFence;
+import io.sealstore.transaction.replay.TestShard;
 import io.sealstore.transaction.reservation.ReservationQueue;
 import java.util.ArrayList;
 import java.util.List;

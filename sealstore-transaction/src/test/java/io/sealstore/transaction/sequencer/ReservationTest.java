@@ -1,4 +1,4 @@
-package io.sealstore.transaction.replay;
+package io.sealstore.transaction.sequencer;
 
 import static io.sealstore.transaction.replay.TestRecords.createCounterRecord;
 import static io.sealstore.transaction.replay.TestRecords.createRecord;
@@ -28,6 +28,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.reservation.ReservationQueue;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,4 +1,4 @@
-package io.sealstore.transaction.replay;
+package io.sealstore.transaction.sequencer;
 
 import io.sealstore.protocol.message.AdminMessage.HotKeysReply;
 import io.sealstore.protocol.message.AdminMessage.HotKeysReply.HotKey;

@@ -1,10 +1,13 @@
-package io.sealstore.transaction.replay;
+package io.sealstore.transaction.sequencer;
 
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.RecordView;
+import io.sealstore.transaction.replay.ConflictTable;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.util.List;
 
 /**

@@ -1,8 +1,9 @@
-package io.sealstore.transaction.replay;
+package io.sealstore.transaction.sequencer;
 
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
