@@ -30,7 +30,7 @@ public final class CommitBacklog {
   }
 
   /** Returns how long {@code transaction} would wait for saturated disks or links. */
-  public long estimateQueueNanos(TransactionRecord transaction) {
+  long estimateQueueNanos(TransactionRecord transaction) {
     if (canSkipQueue(transaction)) {
       return 0;
     }

@@ -1,15 +1,14 @@
 package io.sealstore.transaction.gateway.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.Position;
 import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
-import io.sealstore.log.client.Append;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.log.client.ReadBarrier;
-import io.sealstore.protocol.message.ClientMessage.CommitReply;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
@@ -18,19 +17,10 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
-import io.sealstore.protocol.runtime.Tracer;
-import io.sealstore.protocol.runtime.Tracer.Span;
-import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.Priority;
-import io.sealstore.protocol.transaction.RetryRead;
-import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
-import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchStamp;
-import io.sealstore.transaction.format.FilterFormat;
-import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.gateway.admission.ClientCall;
@@ -43,9 +33,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Appends the commits of many clients as one entry, and answers each with its verdict. */
 public final class CommitBatcher {
@@ -58,24 +46,6 @@ public final class CommitBatcher {
   /** A checkpoint can discard the parts of one upload. After that many, the commit is not split. */
   private static final int MAX_UPLOAD_COUNT = 2;
 
-  /** Receives the outcome of a record, unless the batcher answers the record's call itself. */
-  interface OutcomeHandler {
-    /** {@code expiryBaseMillis} is as in {@link CommitReply}. */
-    void handleOutcome(
-        Submission submission, Outcome outcome, boolean isFromLog, long expiryBaseMillis);
-  }
-
-  /** The parts that hold a commit's mutations, and how often they have been uploaded. */
-  private record Split(PartReference parts, int uploadCount) {}
-
-  private record Commit(
-      ClientCall call,
-      Submission submission,
-      OutcomeHandler handler,
-      @Nullable Split split,
-      long arrivalNanos,
-      CompletionTracker.Cohort cohort) {}
-
   /** Excludes the time that a commit waits for a reader, which its client can make long. */
   public final CompletionTracker appends = new CompletionTracker();
 
@@ -86,19 +56,19 @@ public final class CommitBatcher {
   private final ReaderPool readers;
   private final SnapshotRefresher refresher;
   private final ConflictVerifier conflictVerifier;
-  private final ConflictReader conflictReader;
+
   private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
   private final PayloadUploader uploader;
   private final Pacer pacer;
   private final BarrierClock clock;
   private final ReadBarrier barrier;
-  private final Deque<Commit> queue = new ArrayDeque<>();
+  private final Deque<PendingCommit> queue = new ArrayDeque<>();
 
   /** Each of these is a batch of its own. */
-  private final Deque<Commit> splitQueue = new ArrayDeque<>();
+  private final Deque<PendingCommit> splitQueue = new ArrayDeque<>();
 
-  private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<CommitBatch> batches = new Long2ObjectHashMap<>();
   private final Counter batchCount;
   private final Counter filteredCount;
   private final Counter droppedCount;
@@ -128,7 +98,7 @@ public final class CommitBatcher {
     this.backlog = new CommitBacklog(appender, uploader, settings.maxBatchBytes());
     this.clock = clock;
     this.barrier = barrier;
-    this.conflictReader = new ConflictReader(router);
+
     this.pacer = new Pacer(environment, settings.batchIntervalNanos(), slots);
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.droppedCount =
@@ -163,131 +133,17 @@ public final class CommitBatcher {
     verdictListener = listener;
   }
 
-  /** Appends the record of {@code request}, and answers {@code call}. */
-  public void addCommit(ClientCall call, CommitRequest request) {
-    RetryRead retryRead = request.retryRead();
-    addCommit(
-        call,
-        new Submission(
-            request.transaction(),
-            request.isResubmission(),
-            request.priority(),
-            request.contention()),
-        (submission, outcome, isFromLog, expiryBaseMillis) -> {
-          if (expiryBaseMillis != 0) {
-            call.sendReply(
-                CommitReply.ofExpiringWrites(call.requestId(), outcome, expiryBaseMillis));
-          } else {
-            conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog);
-          }
-        });
-  }
-
   /**
    * Rule 13: a record that depends on time gets the stamp of a round that starts after it arrived.
    */
-  public void addCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
+  void addCommit(ClientCall call, Submission submission, PendingCommit.OutcomeHandler handler) {
+    var commit = new PendingCommit(call, submission, handler);
     TransactionRecord record = submission.transaction();
     if (record.dependsOnTime() || record.hasTimeToLive()) {
       barrier.requestBarrier(
-          _ -> startTimedCommit(call, submission, handler),
-          () -> call.sendReply(ReadRouter.BARRIER_TIMEOUT));
+          _ -> startTimedCommit(commit), () -> call.sendReply(ReadRouter.BARRIER_TIMEOUT));
     } else {
-      startCommit(call, submission, handler);
-    }
-  }
-
-  /**
-   * Appends a purge or a pin under a new id, and answers {@code call}. It is never refreshed,
-   * because a refresh ignores purges.
-   */
-  void addOwnRecord(ClientCall call, Function<TransactionId, TransactionRecord> recordFactory) {
-    var id =
-        new TransactionId(environment.getRandom().nextLong(), /* slot= */ 0, /* sequence= */ 1);
-    addCommit(
-        call,
-        new Submission(
-            recordFactory.apply(id),
-            /* isResubmission= */ false,
-            /* isRefreshed= */ true,
-            Priority.NORMAL,
-            Contention.NONE),
-        (_, outcome, isFromLog, _) -> call.sendOutcome(outcome, isFromLog));
-  }
-
-  /**
-   * A record that has read what only the pin of another keeps must abort, as must its retries until
-   * that pin ends. The delay keeps them from flooding the log.
-   */
-  private void startTimedCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
-    TransactionRecord record = submission.transaction();
-    if (readers.hasReachedTime(record.snapshot(), record.validity().validUntilMillis())) {
-      environment.schedule(
-          Timing.RETRY_INTERVAL_NANOS, () -> startCommit(call, submission, handler));
-    } else {
-      startCommit(call, submission, handler);
-    }
-  }
-
-  private void startCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
-    if (backlog.uploadBytes >= settings.maxInFlightBytes() / 4
-        && uploader.shouldSplit(submission.transaction())) {
-      uploadRefusalCount.increment();
-      call.sendReply(
-          new Refusal(
-              0, Refusal.Reason.OVERLOADED, "the gateway's queue of large commits is full"));
-      return;
-    }
-    startUploadOrAppend(call, submission, handler, 0);
-  }
-
-  private void startUploadOrAppend(
-      ClientCall call, Submission submission, OutcomeHandler handler, int uploadCount) {
-    TransactionRecord record = submission.transaction();
-    if (uploadCount < MAX_UPLOAD_COUNT && uploader.shouldSplit(record)) {
-      moveToUploadBytes(call, call.sizeBytes());
-      uploader.startUpload(
-          record,
-          call,
-          () -> {
-            moveToUploadBytes(call, -call.sizeBytes());
-            droppedCount.increment();
-            call.dropCommit();
-          },
-          parts -> {
-            moveToUploadBytes(call, -call.sizeBytes());
-            addSubmission(call, submission, handler, new Split(parts, uploadCount + 1));
-          });
-    } else {
-      addSubmission(call, submission, handler, null);
-    }
-  }
-
-  /** Uploads are slow, and must not take the bytes of other requests, even of their connection. */
-  private void moveToUploadBytes(ClientCall call, long sizeBytes) {
-    backlog.uploadBytes += sizeBytes;
-    call.admission().addBytes(call.session(), -sizeBytes);
-  }
-
-  private void addSubmission(
-      ClientCall call, Submission submission, OutcomeHandler handler, @Nullable Split split) {
-
-    long nowNanos = environment.getNanoTime();
-    if (unansweredCount++ == 0) {
-      lastProgressNanos = nowNanos;
-    }
-    var commit = new Commit(call, submission, handler, split, nowNanos, appends.startRequest());
-    boolean skipsQueue = backlog.trySkipQueue(submission.transaction(), call.sizeBytes());
-    enqueueCommit(commit, /* isFirst= */ skipsQueue);
-  }
-
-  private void enqueueCommit(Commit commit, boolean isFirst) {
-    Deque<Commit> target = commit.split() == null ? queue : splitQueue;
-    backlog.queuedBytes += commit.split() == null ? commit.call().sizeBytes() : 0;
-    if (isFirst) {
-      target.addFirst(commit);
-    } else {
-      target.addLast(commit);
+      startCommit(commit);
     }
   }
 
@@ -296,271 +152,246 @@ public final class CommitBatcher {
     return unansweredCount == 0 ? 0 : environment.getNanoTime() - lastProgressNanos;
   }
 
-  private void startBatches() {
-    if (queue.isEmpty() && splitQueue.isEmpty()) {
+  /**
+   * A record that has read what only the pin of another keeps must abort, as must its retries until
+   * that pin ends. The delay keeps them from flooding the log.
+   */
+  private void startTimedCommit(PendingCommit commit) {
+    TransactionRecord record = commit.getRecord();
+    if (readers.hasReachedTime(record.snapshot(), record.validity().validUntilMillis())) {
+      environment.schedule(Timing.RETRY_INTERVAL_NANOS, () -> startCommit(commit));
+    } else {
+      startCommit(commit);
+    }
+  }
+
+  private void startCommit(PendingCommit commit) {
+    if (backlog.uploadBytes >= settings.maxInFlightBytes() / 4
+        && uploader.shouldSplit(commit.getRecord())) {
+      uploadRefusalCount.increment();
+      commit.call.sendReply(
+          new Refusal(
+              0, Refusal.Reason.OVERLOADED, "the gateway's queue of large commits is full"));
+    } else {
+      startUploadOrAppend(commit);
+    }
+  }
+
+  private void startUploadOrAppend(PendingCommit commit) {
+    commit.parts = null;
+    if (commit.uploadCount == MAX_UPLOAD_COUNT || !uploader.shouldSplit(commit.getRecord())) {
+      submitCommit(commit);
       return;
     }
-    long nowNanos = environment.getNanoTime();
+    ClientCall call = commit.call;
+    commit.uploadCount++;
+    moveToUploadBytes(call, call.sizeBytes());
+    uploader.startUpload(
+        commit.getRecord(),
+        call,
+        () -> {
+          moveToUploadBytes(call, -call.sizeBytes());
+          dropCommit(commit);
+        },
+        parts -> {
+          moveToUploadBytes(call, -call.sizeBytes());
+          commit.parts = parts;
+          submitCommit(commit);
+        });
+  }
+
+  /** Uploads are slow, and must not take the bytes of other requests, even of their connection. */
+  private void moveToUploadBytes(ClientCall call, long sizeBytes) {
+    backlog.uploadBytes += sizeBytes;
+    call.admission().addBytes(call.session(), -sizeBytes);
+  }
+
+  private void submitCommit(PendingCommit commit) {
+    commit.arrivalNanos = environment.getNanoTime();
+    commit.cohort = appends.startRequest();
+    if (unansweredCount++ == 0) {
+      lastProgressNanos = commit.arrivalNanos;
+    }
+    boolean skipsQueue = backlog.trySkipQueue(commit.getRecord(), commit.call.sizeBytes());
+    enqueueCommit(commit, /* isFirst= */ skipsQueue);
+  }
+
+  /** Ends what {@link #submitCommit} has begun. */
+  private void finishWaiting(PendingCommit commit, boolean isCompleted) {
+    unansweredCount--;
+    requireNonNull(commit.cohort).finishRequest(isCompleted);
+    commit.cohort = null;
+  }
+
+  private void enqueueCommit(PendingCommit commit, boolean isFirst) {
+    Deque<PendingCommit> target = commit.parts == null ? queue : splitQueue;
+    backlog.queuedBytes += commit.parts == null ? commit.call.sizeBytes() : 0;
+    if (isFirst) {
+      target.addFirst(commit);
+    } else {
+      target.addLast(commit);
+    }
+  }
+
+  private void startBatches() {
     int maxRequestCount = settings.staging().isEnabled() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
-    while (!queue.isEmpty()
-        && diskPressure.acceptsDeletes()
-        && clock.hasCommitTime()
-        && hasRecentStamp(queue.getFirst())
+    while (canAppendFirst(queue)
         && appender.getAwaitingGrantCount() < maxRequestCount
         && appender.computeFreeBytes() > 0
         && (backlog.queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
-      List<Commit> commits =
-          new ArrayList<>(Math.min(queue.size(), Position.MAX_RECORDS_PER_ENTRY));
-      long maxBatchBytes = Math.min(settings.maxBatchBytes(), appender.computeFreeBytes());
-      int batchBytes = 0;
-      while (!queue.isEmpty()
-          && commits.size() < Position.MAX_RECORDS_PER_ENTRY
-          && batchBytes < maxBatchBytes
-          && hasRecentStamp(queue.getFirst())) {
-        Commit commit = queue.removeFirst();
-        backlog.recordDequeue(commit.call().sizeBytes());
-        if (!tryDropCommit(commit, nowNanos)) {
-          commits.add(commit);
-          batchBytes += (int) commit.call().sizeBytes();
-        }
-      }
+      List<PendingCommit> commits = dequeueBatch();
       if (!commits.isEmpty()) {
-        startBatch(commits, batchBytes);
+        startBatch(commits);
       }
     }
-    while (!splitQueue.isEmpty()
+    while (canAppendFirst(splitQueue)) {
+      PendingCommit commit = splitQueue.removeFirst();
+      if (!tryDropCommit(commit, environment.getNanoTime())) {
+        startBatch(List.of(commit));
+      }
+    }
+  }
+
+  private boolean canAppendFirst(Deque<PendingCommit> commits) {
+    return !commits.isEmpty()
         && diskPressure.acceptsDeletes()
         && clock.hasCommitTime()
-        && hasRecentStamp(splitQueue.getFirst())) {
-      Commit commit = splitQueue.removeFirst();
-      if (tryDropCommit(commit, nowNanos)) {
-        continue;
+        && hasRecentStamp(commits.getFirst());
+  }
+
+  private List<PendingCommit> dequeueBatch() {
+    long nowNanos = environment.getNanoTime();
+    boolean isClockCurrent = clock.isCurrent();
+    long freeBytes = Math.min(settings.maxBatchBytes(), appender.computeFreeBytes());
+    List<PendingCommit> commits =
+        new ArrayList<>(Math.min(queue.size(), Position.MAX_RECORDS_PER_ENTRY));
+    while (!queue.isEmpty()
+        && commits.size() < Position.MAX_RECORDS_PER_ENTRY
+        && freeBytes > 0
+        && (isClockCurrent || !queue.getFirst().getRecord().dependsOnTime())) {
+      PendingCommit commit = queue.removeFirst();
+      backlog.recordDequeue(commit.call.sizeBytes());
+      if (!tryDropCommit(commit, nowNanos)) {
+        commits.add(commit);
+        freeBytes -= commit.getEntryBytes();
       }
-      long valueBytes = commit.submission().transaction().getValueBytes();
-      startBatch(List.of(commit), (int) (commit.call().sizeBytes() - valueBytes));
     }
+    return commits;
   }
 
-  private boolean hasRecentStamp(Commit commit) {
-    return !commit.submission().transaction().dependsOnTime() || clock.isCurrent();
+  private boolean hasRecentStamp(PendingCommit commit) {
+    return !commit.getRecord().dependsOnTime() || clock.isCurrent();
   }
 
-  private boolean tryDropCommit(Commit commit, long nowNanos) {
-    if (!commit.call().isAbandoned(nowNanos)) {
+  private boolean tryDropCommit(PendingCommit commit, long nowNanos) {
+    if (!commit.call.isAbandoned(nowNanos)) {
       return false;
     }
-    unansweredCount--;
-    commit.cohort().finishRequest(/* isCompleted= */ false);
-    droppedCount.increment();
-    commit.call().dropCommit();
+    finishWaiting(commit, /* isCompleted= */ false);
+    dropCommit(commit);
     return true;
   }
 
-  private void startBatch(List<Commit> commits, int sizeBytes) {
-    var batch = new Batch(commits, sizeBytes);
-    batches.put(batch.batchId, batch);
+  private void dropCommit(PendingCommit commit) {
+    droppedCount.increment();
+    commit.call.dropCommit();
+  }
+
+  private void startBatch(List<PendingCommit> commits) {
+    var batch = new CommitBatch(this, environment, commits);
+    batches.put(batch.id, batch);
     appender.startAppend(batch);
+  }
+
+  BatchStamp createStamp() {
+    return clock.createStamp();
+  }
+
+  /** The gateway admits only deletes now, and starts no batch once their space is used. */
+  boolean mayUseReserve() {
+    return diskPressure.isFull();
+  }
+
+  /** After an outage, a batch must not get the stamp of a round before it. */
+  boolean tryWithdrawBatch(CommitBatch batch) {
+    if (clock.isCurrent()
+        || (clock.hasCommitTime() && batch.commits.stream().allMatch(this::hasRecentStamp))) {
+      return false;
+    }
+    requeueBatch(batch);
+    return true;
+  }
+
+  void requeueBatch(CommitBatch batch) {
+    batches.remove(batch.id);
+    batch.commits.reversed().forEach(commit -> enqueueCommit(commit, /* isFirst= */ true));
+  }
+
+  /** Handles a record that the sequencer's filter has kept out of the log. */
+  void handleRefusal(PendingCommit commit, Outcome refusal) {
+    finishWaiting(commit, /* isCompleted= */ false);
+    if (refusal.verdict() == Verdict.SNAPSHOT_TOO_OLD) {
+      refresher.refreshSnapshot(commit.call, commit.submission, copy -> submitCopy(commit, copy));
+      return;
+    }
+    filteredCount.increment();
+    lastProgressNanos = environment.getNanoTime();
+    if (ConflictVerifier.needsVerification(commit.submission, refusal)) {
+      conflictVerifier.verifyConflict(
+          commit.call, commit.submission, copy -> submitCopy(commit, copy));
+    } else {
+      commit.handler.handleOutcome(commit, refusal, /* isFromLog= */ false);
+    }
+  }
+
+  private void submitCopy(PendingCommit commit, Submission copy) {
+    commit.submission = copy;
+    submitCommit(commit);
+  }
+
+  void handleFilteredBatch(CommitBatch batch) {
+    if (batch.commits.isEmpty()) {
+      batches.remove(batch.id);
+    } else {
+      batchCount.increment();
+      completeIfDecided(batch);
+    }
   }
 
   private void handleVerdicts(Peer sender, Verdicts verdicts) {
     readers.recordProgress(sender, Position.getSnapshotAt(verdicts.offset()));
-    Batch batch = batches.get(verdicts.batchId());
+    CommitBatch batch = batches.get(verdicts.batchId());
     if (batch != null) {
       if (batch.outcomes.isEmpty() && TraceStage.COMMIT_APPEND.isSampled(verdicts.offset())) {
-        traceBatch(batch, verdicts.offset(), readers.getNodeId(sender));
+        batch.recordSpans(environment, verdicts.offset(), readers.getNodeId(sender));
       }
       batch.outcomes = verdicts.outcomes();
       completeIfDecided(batch);
     }
   }
 
-  /** The commit in the middle of the batch stands for all. */
-  private void traceBatch(Batch batch, long offset, String readerId) {
-    int weight = batch.commits.size();
-    long incarnation = environment.getSelf().incarnation();
-    long arrivalNanos = batch.commits.get(weight / 2).arrivalNanos();
-    long nowNanos = environment.getNanoTime();
-    Tracer tracer = environment.getTracer();
-    tracer.recordSpan(
-        new Span(
-            TraceStage.COMMIT_BATCHING,
-            offset,
-            incarnation,
-            weight,
-            arrivalNanos,
-            batch.sendNanos));
-    tracer.recordSpan(
-        new Span(
-            TraceStage.COMMIT_APPEND,
-            offset,
-            readerId.hashCode(),
-            weight,
-            batch.sendNanos,
-            nowNanos));
-  }
-
   /** The verdicts of a staged batch can overtake the reply that says which records they cover. */
-  private void completeIfDecided(Batch batch) {
+  private void completeIfDecided(CommitBatch batch) {
     if (batch.outcomes.size() == batch.commits.size()) {
-      batches.remove(batch.batchId);
+      batches.remove(batch.id);
       appender.completeAppend(batch);
       lastProgressNanos = environment.getNanoTime();
       for (int index = 0; index < batch.commits.size(); index++) {
-        answerCommit(
-            batch.commits.get(index), batch.outcomes.get(index), true, batch.expiryBaseMillis);
+        handleVerdict(batch.commits.get(index), batch.outcomes.get(index));
       }
     }
   }
 
-  private void answerCommit(
-      Commit commit, Outcome outcome, boolean isFromLog, long expiryBaseMillis) {
-    unansweredCount--;
-    commit.cohort().finishRequest(isFromLog);
-    Split split = commit.split();
-    if (split != null && outcome.verdict() == Verdict.UNKNOWN) {
+  private void handleVerdict(PendingCommit commit, Outcome outcome) {
+    finishWaiting(commit, /* isCompleted= */ true);
+    if (commit.parts != null && outcome.verdict() == Verdict.UNKNOWN) {
       // Rule 14: the record had no effect, probably because its parts were gone.
       discardedUploadCount.increment();
-      Submission copy = commit.submission().toResubmission();
-      startUploadOrAppend(commit.call(), copy, commit.handler(), split.uploadCount());
+      commit.submission = commit.submission.toResubmission();
+      startUploadOrAppend(commit);
     } else {
-      if (isFromLog) {
-        verdictListener.accept(commit.submission());
-      }
-      // The verdict of a resubmission can be that of a copy with another stamp.
-      boolean hasExpiryBase =
-          outcome.verdict() == Verdict.COMMITTED
-              && commit.submission().transaction().hasTimeToLive()
-              && !commit.submission().isResubmission();
-      commit
-          .handler()
-          .handleOutcome(
-              commit.submission(), outcome, isFromLog, hasExpiryBase ? expiryBaseMillis : 0);
-    }
-  }
-
-  /** Stops counting {@code commit} while it waits for readers. The result submits it again. */
-  private Consumer<Submission> suspendCommit(Commit commit) {
-    unansweredCount--;
-    commit.cohort().finishRequest(/* isCompleted= */ false);
-    return submission -> addSubmission(commit.call(), submission, commit.handler(), commit.split());
-  }
-
-  /** One attempt to append a list of commits. */
-  private final class Batch implements Append {
-    private final long batchId = environment.createRequestId();
-    private final long sendNanos = environment.getNanoTime();
-    private final int sizeBytes;
-    private final @Nullable Split split;
-    private List<Commit> commits;
-    private List<Outcome> outcomes = List.of();
-    private long expiryBaseMillis;
-
-    Batch(List<Commit> commits, int sizeBytes) {
-      this.commits = commits;
-      this.sizeBytes = sizeBytes;
-      this.split = commits.getFirst().split();
-    }
-
-    @Override
-    public byte[] getFilterInput() {
-      List<Submission> submissions = new ArrayList<>(commits.size());
-      for (Commit commit : commits) {
-        submissions.add(commit.submission());
-      }
-      return FilterFormat.encodeInput(submissions);
-    }
-
-    @Override
-    public int getRecordCount() {
-      return split == null ? commits.size() : EXCLUSIVE;
-    }
-
-    @Override
-    public int getEntryBytes() {
-      return sizeBytes;
-    }
-
-    @Override
-    public byte[] createEntry() {
-      List<TransactionRecord> transactions = new ArrayList<>(commits.size());
-      for (Commit commit : commits) {
-        transactions.add(commit.submission().transaction());
-      }
-      BatchStamp stamp = clock.createStamp();
-      expiryBaseMillis = stamp.expiryBaseMillis();
-      long incarnation = environment.getSelf().incarnation();
-      return split == null
-          ? BatchEntry.encodeEntry(incarnation, batchId, stamp, transactions)
-          : BatchEntry.encodeSplitBatch(
-              incarnation, batchId, stamp, transactions.getFirst(), split.parts());
-    }
-
-    @Override
-    public void handlePosition(long epoch, long offset, byte[] output) {
-      @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(output, commits.size());
-      List<Commit> passedCommits = new ArrayList<>(commits.size());
-      for (int index = 0; index < commits.size(); index++) {
-        Commit commit = commits.get(index);
-        Outcome refusal = refusals[index];
-        if (refusal == null) {
-          passedCommits.add(commit);
-        } else if (refusal.verdict() == Verdict.SNAPSHOT_TOO_OLD) {
-          refresher.refreshSnapshot(commit.call(), commit.submission(), suspendCommit(commit));
-
-        } else if (ConflictVerifier.needsVerification(commit.submission(), refusal)) {
-          filteredCount.increment();
-          lastProgressNanos = environment.getNanoTime();
-          conflictVerifier.verifyConflict(
-              commit.call(), commit.submission(), suspendCommit(commit));
-        } else {
-          filteredCount.increment();
-          lastProgressNanos = environment.getNanoTime();
-          answerCommit(commit, refusal, false, /* expiryBaseMillis= */ 0);
-        }
-      }
-      commits = passedCommits;
-      if (commits.isEmpty()) {
-        batches.remove(batchId);
-      } else {
-        batchCount.increment();
-        completeIfDecided(this);
-      }
-    }
-
-    /** The gateway admits only deletes now, and starts no batch once their space is used. */
-    @Override
-    public boolean mayUseReserve() {
-      return diskPressure.isFull();
-    }
-
-    /** After an outage, the batch must not get the stamp of a round before it. */
-    @Override
-    public boolean tryWithdraw() {
-      if (clock.isCurrent()
-          || (clock.hasCommitTime()
-              && commits.stream().allMatch(CommitBatcher.this::hasRecentStamp))) {
-        return false;
-      }
-      batches.remove(batchId);
-      commits.reversed().forEach(commit -> enqueueCommit(commit, /* isFirst= */ true));
-      return true;
-    }
-
-    /** The lost entry may still be in the log, so the filter must not refuse these copies. */
-    @Override
-    public void handleLoss() {
-      batches.remove(batchId);
-      for (Commit commit : commits.reversed()) {
-        enqueueCommit(
-            new Commit(
-                commit.call(),
-                commit.submission().toResubmission(),
-                commit.handler(),
-                split,
-                commit.arrivalNanos(),
-                commit.cohort()),
-            /* isFirst= */ true);
-      }
+      verdictListener.accept(commit.submission);
+      commit.handler.handleOutcome(commit, outcome, /* isFromLog= */ true);
     }
   }
 }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Runs conditional transactions. Readers compare the conditions at one snapshot. If all hold, the
  * gateway appends an ordinary record that reads their keys and ranges, which replay then validates.
  */
-public final class ConditionChecker {
+final class ConditionChecker {
   /** Then the client decides, because only it knows the deadline. */
   private static final int MAX_CONFLICT_COUNT = 6;
 
@@ -40,7 +40,7 @@ public final class ConditionChecker {
   private final Counter staleMismatchCount;
   private final Counter retryCount;
 
-  public ConditionChecker(
+  ConditionChecker(
       Environment environment,
       ReadRouter router,
       ReadBarrier barrier,
@@ -61,7 +61,7 @@ public final class ConditionChecker {
         metrics.getCounter("gateway_condition_retries", "Comparisons repeated after a conflict");
   }
 
-  public void checkAndCommit(ClientCall call, CommitRequest request) {
+  void checkAndCommit(ClientCall call, CommitRequest request) {
     new Check(call, request).startCheck();
   }
 
@@ -217,10 +217,7 @@ public final class ConditionChecker {
     }
 
     private void appendSubmission(Submission submission) {
-      batcher.addCommit(
-          call,
-          submission,
-          (sent, outcome, isFromLog, _) -> handleOutcome(sent, outcome, isFromLog));
+      batcher.addCommit(call, submission, this::handleOutcome);
     }
 
     /** An earlier copy may have caused the mismatch by committing, so only the log may answer. */
@@ -229,7 +226,7 @@ public final class ConditionChecker {
       batcher.addCommit(
           call,
           createSubmission(TransactionRecord.ofCancellation(writes.id(), writes.originPosition())),
-          (_, outcome, isFromLog, _) -> {
+          (_, outcome, isFromLog) -> {
             if (outcome.verdict() == Verdict.CANCELLED || outcome.verdict() == Verdict.CONFLICT) {
               sendMismatches(comparison, outcome, isFromLog);
             } else {
@@ -244,7 +241,7 @@ public final class ConditionChecker {
     }
 
     /** The filter refuses only a record that no hop has sent twice, so it may be sent again. */
-    private void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog) {
+    private void handleOutcome(PendingCommit commit, Outcome outcome, boolean isFromLog) {
       if (outcome.verdict() != Verdict.CONFLICT
           || outcome.isReserved()
           || outcome.isPastDeadline()) {
@@ -255,7 +252,7 @@ public final class ConditionChecker {
       if (!isFromLog && ++conflictCount > MAX_CONFLICT_COUNT) {
         cancelBarrier();
         // The client may have no attempt left.
-        conflictVerifier.verifyConflict(call, submission, this::appendSubmission);
+        conflictVerifier.verifyConflict(call, commit.submission, this::appendSubmission);
         return;
       }
       retryCount.increment();

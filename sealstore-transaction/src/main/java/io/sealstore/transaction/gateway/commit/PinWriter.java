@@ -20,22 +20,21 @@ import java.util.function.LongConsumer;
  * Logs the pins of reservations (rule 13). Without one, a transaction on a range in which records
  * keep expiring would abort even in its turn.
  */
-public final class PinWriter {
+final class PinWriter {
   private final Environment environment;
   private final ReaderPool readers;
   private final BarrierClock clock;
-  private final CommitBatcher batcher;
+  private final OwnRecords ownRecords;
 
   /** The requests for which this gateway has logged a pin that may last. */
   private final Map<Long, ClientCall> callsByPinId = new HashMap<>();
 
-  public PinWriter(
-      Environment environment, ReaderPool readers, BarrierClock clock, CommitBatcher batcher) {
+  PinWriter(
+      Environment environment, ReaderPool readers, BarrierClock clock, OwnRecords ownRecords) {
     this.environment = environment;
     this.readers = readers;
     this.clock = clock;
-    this.batcher = batcher;
-    batcher.setVerdictListener(this::endUnusedPin);
+    this.ownRecords = ownRecords;
   }
 
   /** Returns whether the last attempt has depended on a pin, or on a record that expires soon. */
@@ -51,7 +50,7 @@ public final class PinWriter {
     callsByPinId.put(pinId, call);
     environment.schedule(
         MILLISECONDS.toNanos(Pin.DURATION_MILLIS), () -> callsByPinId.remove(pinId, call));
-    batcher.addOwnRecord(
+    ownRecords.appendMaintenance(
         call.createStep(
             reply -> onEnd.accept(reply instanceof CommitReply pin ? pin.outcome().position() : 0)),
         id -> TransactionRecord.ofPin(id, readers.getNewestSnapshot(), pinId, claimedReads));
@@ -61,7 +60,7 @@ public final class PinWriter {
   void endPin(long pinId) {
     ClientCall call = callsByPinId.remove(pinId);
     if (call != null) {
-      batcher.addOwnRecord(
+      ownRecords.appendMaintenance(
           call.createStep(_ -> {}),
           id ->
               TransactionRecord.ofCancellation(id, readers.getNewestSnapshot())
@@ -70,7 +69,7 @@ public final class PinWriter {
   }
 
   /** Replay ends only the pin that a record names. */
-  private void endUnusedPin(Submission submission) {
+  void endUnusedPin(Submission submission) {
     if (!callsByPinId.isEmpty() && submission.transaction().validity().pinId() == Validity.NO_PIN) {
       endPin(submission.contention().reservationId());
     }

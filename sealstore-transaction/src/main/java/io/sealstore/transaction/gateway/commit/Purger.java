@@ -26,7 +26,7 @@ import java.util.List;
  * Appends the purges of expired records (rule 13): those that readers request, and those that must
  * precede an overwrite for the change feed to report the expiry.
  */
-public final class Purger {
+final class Purger {
   /** A purge conflicts with another of any of its keys, which then need none. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
@@ -34,19 +34,19 @@ public final class Purger {
   private final AdmissionControl admission;
   private final DiskPressureTracker diskPressure;
   private final ReadRouter router;
-  private final CommitBatcher batcher;
+  private final OwnRecords ownRecords;
 
-  public Purger(
+  Purger(
       Environment environment,
       AdmissionControl admission,
       DiskPressureTracker diskPressure,
       ReadRouter router,
-      CommitBatcher batcher) {
+      OwnRecords ownRecords) {
     this.environment = environment;
     this.admission = admission;
     this.diskPressure = diskPressure;
     this.router = router;
-    this.batcher = batcher;
+    this.ownRecords = ownRecords;
     environment.addMessageHandler(PurgeRequest.class, this::handlePurgeRequest);
   }
 
@@ -54,7 +54,7 @@ public final class Purger {
    * Purges the expired records that {@code record} would overwrite, and then runs {@code onEnd}. If
    * that fails, it refuses {@code call}, because the feed would never report the expiry.
    */
-  public void purgeWrittenKeys(
+  void purgeWrittenKeys(
       ClientCall call, Priority priority, TransactionRecord record, Runnable onEnd) {
     List<Key> keys = record.mutations().stream().map(Mutation::key).distinct().toList();
     new Overwrite(call, priority, onEnd)
@@ -86,7 +86,7 @@ public final class Purger {
   }
 
   private void appendPurge(ClientCall call, long snapshot, List<Key> keys) {
-    batcher.addOwnRecord(call, id -> TransactionRecord.ofPurge(id, snapshot, keys));
+    ownRecords.appendMaintenance(call, id -> TransactionRecord.ofPurge(id, snapshot, keys));
   }
 
   /** The purge before one commit. Only a reader's reply shows that a record has expired. */

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  * Connects clients with the sequencer's reservation queue. A request is a long poll that the client
  * repeats, which also recovers from a lost message and from a new sequencer.
  */
-public final class ReservationRelay {
+final class ReservationRelay {
   private static final long SWEEP_INTERVAL_NANOS = ReserveReply.MAX_POLL_NANOS / 2;
 
   private record Poll(long reservationId, Claim claim, ClientCall call, long startNanos) {}
@@ -37,7 +37,7 @@ public final class ReservationRelay {
   private final OnDemandTimer sweepTimer;
   private final Map<Long, Poll> pollsById = new LinkedHashMap<>();
 
-  public ReservationRelay(NodeContext context, AdmissionControl admission, PinWriter pins) {
+  ReservationRelay(NodeContext context, AdmissionControl admission, PinWriter pins) {
     this.context = context;
     this.environment = context.environment();
     this.admission = admission;
@@ -45,7 +45,7 @@ public final class ReservationRelay {
     this.sweepTimer = new OnDemandTimer(environment, this::endOldPolls);
   }
 
-  public void addHandlers() {
+  void addHandlers() {
     environment.addMessageHandler(ReserveRequest.class, this::handleRequest);
     environment.addMessageHandler(UnreserveRequest.class, this::handleRelease);
     environment.addMessageHandler(

@@ -1,4 +1,4 @@
-package io.sealstore.transaction.gateway.request;
+package io.sealstore.transaction.gateway.commit;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage;
@@ -16,6 +16,8 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.transaction.gateway.admission.ClientCall;
+import io.sealstore.transaction.gateway.read.ReadRouter;
 import java.util.List;
 import java.util.function.Function;
 
@@ -24,11 +26,13 @@ import java.util.function.Function;
  * is absent appends the refusal or the fence. That record has an id of the gateway, because the
  * client may have reused any slot of its own by then.
  */
-public final class KeyCloser {
+final class KeyCloser {
   private static final SnapshotSelector FRESH =
       new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
 
-  private final RequestContext context;
+  private final ReadRouter router;
+  private final OwnRecords ownRecords;
+  private final ClientCall call;
   private final CloseKeyRequest request;
   private final Key recordKey;
 
@@ -38,19 +42,25 @@ public final class KeyCloser {
   /** Whether another write of the key has followed the barrier, which is as good as a fence. */
   private boolean isFencedByOtherWrite;
 
-  public KeyCloser(RequestContext context, CloseKeyRequest request) {
-    this.context = context;
+  KeyCloser(ReadRouter router, OwnRecords ownRecords, ClientCall call, CloseKeyRequest request) {
+    this.router = router;
+    this.ownRecords = ownRecords;
+    this.call = call;
     this.request = request;
     this.recordKey = request.key().createRecordKey();
   }
 
-  public void closeKey() {
-    context.readKeys(FRESH, List.of(recordKey), this::handleRead);
+  void closeKey() {
+    router.routeRead(
+        new ReadRouter.ReadOptions(call.session().id, request.priority()),
+        FRESH,
+        List.of(recordKey),
+        this::handleRead);
   }
 
   private void handleRead(ClientMessage message) {
     if (!(message instanceof ReadReply reply)) {
-      context.sendReply(message);
+      call.sendReply(message);
       return;
     }
     VersionedValue record = reply.values().getFirst();
@@ -86,12 +96,10 @@ public final class KeyCloser {
 
   private void appendRecord(
       Function<TransactionId, TransactionRecord> recordFactory, boolean isResubmission) {
-    context.appendRecord(
-        recordFactory,
-        isResubmission,
-        message -> {
+    ClientCall step =
+        call.createStep(message -> {
           if (!(message instanceof CommitReply reply)) {
-            context.sendReply(message);
+            call.sendReply(message);
           } else if (reply.isFromLog()) {
             handleVerdict(reply.outcome());
           } else if (!isResubmission && isWriteConflict(reply.outcome())) {
@@ -101,6 +109,7 @@ public final class KeyCloser {
             sendStatus(Status.UNDECIDED, 0);
           }
         });
+    ownRecords.appendWrite(step, request.priority(), isResubmission, recordFactory);
   }
 
   private void handleVerdict(Outcome outcome) {
@@ -122,6 +131,6 @@ public final class KeyCloser {
 
   private void sendStatus(Status status, long position) {
     VersionedValue record = status == Status.FOUND ? storedOutcome : VersionedValue.ABSENT;
-    context.sendReply(new CloseKeyReply(request.requestId(), status, position, record));
+    call.sendReply(new CloseKeyReply(request.requestId(), status, position, record));
   }
 }

@@ -1,0 +1,52 @@
+package io.sealstore.transaction.gateway.commit;
+
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.format.PartReference;
+import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.gateway.admission.ClientCall;
+import io.sealstore.transaction.gateway.admission.CompletionTracker;
+import org.jspecify.annotations.Nullable;
+
+/** A record on its way from a gateway to its verdict, through any number of batches. */
+final class PendingCommit {
+  /** Receives the outcome of a record, unless another step has answered its call. */
+  interface OutcomeHandler {
+    void handleOutcome(PendingCommit commit, Outcome outcome, boolean isFromLog);
+  }
+
+  final ClientCall call;
+  final OutcomeHandler handler;
+
+  /** The next copy, or the last one. */
+  Submission submission;
+
+  /** The parts that hold the mutations, or null if the record's batch does. */
+  @Nullable PartReference parts;
+
+  int uploadCount;
+
+  /** When the commit began to wait for the log. */
+  long arrivalNanos;
+
+  /** Null unless the commit waits for the log. */
+  CompletionTracker.@Nullable Cohort cohort;
+
+  /** The time from which the last copy's times to live count. */
+  long expiryBaseMillis;
+
+  PendingCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
+    this.call = call;
+    this.submission = submission;
+    this.handler = handler;
+  }
+
+  TransactionRecord getRecord() {
+    return submission.transaction();
+  }
+
+  /** Returns the approximate size that the record adds to an entry. */
+  int getEntryBytes() {
+    return (int) (call.sizeBytes() - (parts == null ? 0 : getRecord().getValueBytes()));
+  }
+}
