@@ -18,6 +18,8 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -88,11 +90,12 @@ class ValidUntilScenarioTest {
     assertThat(reused.join()).isEqualTo(readStoredExpiryTime());
   }
 
-  /** The second copy has a later stamp, but the first one has committed. */
-  @Test
-  void readsOwnHoldAfterResubmission() {
+  /** The second copy, of the client or of its gateway, has a later stamp than the committed one. */
+  @ParameterizedTest
+  @ValueSource(classes = {CommitReply.class, Verdicts.class})
+  void readsOwnHoldAfterResubmission(Class<? extends Message> lostType) {
     hasRecord(HOLD);
-    MessageRule replies = cluster.holdMessages(CommitReply.class);
+    MessageRule replies = cluster.holdMessages(lostType);
     var hold =
         client.commitConditionally(
             DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE, Duration.ofMinutes(1)));

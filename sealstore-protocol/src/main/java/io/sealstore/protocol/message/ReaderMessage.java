@@ -54,9 +54,13 @@ public sealed interface ReaderMessage extends Message {
       long dueMillis)
       implements ReaderMessage {}
 
-  /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */
+  /**
+   * One outcome per record of the batch, whose entry the reader has applied at {@code offset} and
+   * {@code logTimeMillis}.
+   */
   @WireId(45)
-  record Verdicts(long batchId, long offset, List<Outcome> outcomes) implements ReaderMessage {}
+  record Verdicts(long batchId, long offset, List<Outcome> outcomes, long logTimeMillis)
+      implements ReaderMessage {}
 
   /** Scans a table in the reader's shard. */
   @WireId(46)

@@ -132,7 +132,7 @@ final class RecordDecoder {
     if (StoredValues.hasExpiry(sizeField)) {
       Mutation.checkMillis(kind, Math.abs(millis));
     }
-    writes.addWrite(kind, prefixSize + sortKeySize, valueSize);
+    writes.addWrite(kind, Math.abs(millis), prefixSize + sortKeySize, valueSize);
     if (mutations != null) {
       byte[] key = Arrays.copyOfRange(input, prefixOffset, prefixOffset + prefixSize + sortKeySize);
       System.arraycopy(input, sortKeyOffset, key, prefixSize, sortKeySize);

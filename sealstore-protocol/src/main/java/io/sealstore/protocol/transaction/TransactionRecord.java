@@ -57,7 +57,11 @@ public final class TransactionRecord {
     this.writes = new WriteSummary();
     for (int index = 0; index < mutations.size(); index++) {
       Mutation mutation = mutations.get(index);
-      writes.addWrite(mutation.kind(), mutation.key().getEncoded().length, mutation.value().length);
+      writes.addWrite(
+          mutation.kind(),
+          mutation.millis(),
+          mutation.key().getEncoded().length,
+          mutation.value().length);
     }
     checkLimits();
     int flags = fields.computeFlags(snapshot) | writes.getFlags();
@@ -190,7 +194,12 @@ public final class TransactionRecord {
 
   /** Returns whether an expiry time counts from the stamp of the record's batch. */
   public boolean hasTimeToLive() {
-    return writes.hasTimeToLive;
+    return writes.hasTimeToLive();
+  }
+
+  /** Returns the shortest time to live, or {@link Long#MAX_VALUE}. */
+  public long getMinTimeToLiveMillis() {
+    return writes.minTimeToLiveMillis;
   }
 
   /** Returns the size that {@link Limits#MAX_RECORD_BYTES} limits. */

@@ -4,21 +4,27 @@ package io.sealstore.protocol.transaction;
 final class WriteSummary {
   int count;
   int expireCount;
-  boolean hasTimeToLive;
+  long minTimeToLiveMillis = Long.MAX_VALUE;
   long keyBytes;
   long valueBytes;
 
-  void addWrite(Mutation.Kind kind, int keySize, int valueSize) {
+  void addWrite(Mutation.Kind kind, long millis, int keySize, int valueSize) {
     count++;
     expireCount += kind == Mutation.Kind.EXPIRE ? 1 : 0;
-    hasTimeToLive |= kind == Mutation.Kind.PUT_WITH_TIME_TO_LIVE;
+    if (kind == Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
+      minTimeToLiveMillis = Math.min(minTimeToLiveMillis, millis);
+    }
     keyBytes += keySize;
     valueBytes += valueSize;
+  }
+
+  boolean hasTimeToLive() {
+    return minTimeToLiveMillis != Long.MAX_VALUE;
   }
 
   /** Returns the {@linkplain RecordFormat flags} that the mutations require. */
   int getFlags() {
     return (count > 0 && expireCount == count ? RecordFormat.IS_PURGE : 0)
-        | (hasTimeToLive ? RecordFormat.HAS_VALIDITY : 0);
+        | (hasTimeToLive() ? RecordFormat.HAS_VALIDITY : 0);
   }
 }

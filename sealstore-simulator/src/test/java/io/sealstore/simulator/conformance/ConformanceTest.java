@@ -251,7 +251,10 @@ class ConformanceTest {
             Verdicts.class,
             old ->
                 new Verdicts(
-                    old.batchId(), old.offset(), old.outcomes().stream().map(commit).toList()));
+                    old.batchId(),
+                    old.offset(),
+                    old.outcomes().stream().map(commit).toList(),
+                    old.logTimeMillis()));
 
     assertRejected(ReplayTranslator.translateTrace(trace), "resultVerdict == COMMITTED");
   }

@@ -9,7 +9,7 @@ final class ByteRanges {
   private final List<ByteBuffer> ranges = new ArrayList<>();
   private int sizeBytes;
 
-  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
+  @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"}) // Buffers wrap whole arrays.
   void addRange(byte[] bytes, int startOffset, int endOffset) {
     ByteBuffer last = ranges.isEmpty() ? null : ranges.getLast();
     if (last != null && last.array() == bytes && last.limit() == startOffset) {

@@ -30,7 +30,12 @@ final class VerdictPublisher {
       Peer gateway = peersByIncarnation.get(origin.gatewayIncarnation());
       if (gateway != null) {
         outcomes = outcomes != null ? outcomes : replayer.collectOutcomes();
-        gateway.send(new Verdicts(origin.batchId(), offset, origin.selectRange(outcomes)));
+        gateway.send(
+            new Verdicts(
+                origin.batchId(),
+                offset,
+                origin.selectRange(outcomes),
+                replayer.getLogTime().millis()));
       }
     }
   }

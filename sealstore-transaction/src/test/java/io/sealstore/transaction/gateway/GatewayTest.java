@@ -474,7 +474,8 @@ class GatewayTest {
         new Verdicts(
             replayer.getOrigins().getFirst().batchId(),
             write.offset(),
-            replayer.collectOutcomes()));
+            replayer.collectOutcomes(),
+            replayer.getLogTime().millis()));
   }
 
   private void sendFromLog(Message message) {

@@ -176,7 +176,8 @@ class ReaderTest extends ReaderFixture {
 
     writeValue(1, KEY);
     var committed = new Outcome(Verdict.COMMITTED, Position.pack(1, 0), 0);
-    assertThat(takeReply(Verdicts.class)).isEqualTo(new Verdicts(1, 1, List.of(committed)));
+    assertThat(takeReply(Verdicts.class))
+        .isEqualTo(new Verdicts(1, 1, List.of(committed), /* logTimeMillis= */ 0));
     assertThat(otherGateway.messages).hasOnlyElementsOfType(ReaderProgress.class);
 
     sendRequest(new PollReader(GATEWAY_INCARNATION, false), ReaderProgress.class);

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway.commit;
 
 import io.sealstore.log.client.Append;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
@@ -24,8 +25,8 @@ final class CommitBatch implements Append {
   /** After the sequencer's answer, only those that its filter has passed. */
   List<PendingCommit> commits;
 
-  /** Empty until a reader has replayed the entry. */
-  List<Outcome> outcomes = List.of();
+  /** Null until a reader has replayed the entry. */
+  @Nullable Verdicts verdicts;
 
   private final CommitBatcher batcher;
   private final long incarnation;

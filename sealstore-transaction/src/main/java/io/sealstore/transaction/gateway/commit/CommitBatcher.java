@@ -362,22 +362,25 @@ public final class CommitBatcher {
     readers.recordProgress(sender, Position.getSnapshotAt(verdicts.offset()));
     CommitBatch batch = batches.get(verdicts.batchId());
     if (batch != null) {
-      if (batch.outcomes.isEmpty() && TraceStage.COMMIT_APPEND.isSampled(verdicts.offset())) {
+      if (batch.verdicts == null && TraceStage.COMMIT_APPEND.isSampled(verdicts.offset())) {
         batch.recordSpans(environment, verdicts.offset(), readers.getNodeId(sender));
       }
-      batch.outcomes = verdicts.outcomes();
+      batch.verdicts = verdicts;
       completeIfDecided(batch);
     }
   }
 
   /** The verdicts of a staged batch can overtake the reply that says which records they cover. */
   private void completeIfDecided(CommitBatch batch) {
-    if (batch.outcomes.size() == batch.commits.size()) {
+    Verdicts verdicts = batch.verdicts;
+    if (verdicts != null && verdicts.outcomes().size() == batch.commits.size()) {
       batches.remove(batch.id);
       appender.completeAppend(batch);
       lastProgressNanos = environment.getNanoTime();
       for (int index = 0; index < batch.commits.size(); index++) {
-        handleVerdict(batch.commits.get(index), batch.outcomes.get(index));
+        PendingCommit commit = batch.commits.get(index);
+        commit.logTimeMillis = verdicts.logTimeMillis();
+        handleVerdict(commit, verdicts.outcomes().get(index));
       }
     }
   }

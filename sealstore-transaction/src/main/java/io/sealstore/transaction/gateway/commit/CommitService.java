@@ -123,10 +123,7 @@ public final class CommitService {
             request.priority(),
             request.contention()),
         (commit, outcome, isFromLog) -> {
-          // The verdict of a resubmission can be that of a copy with another stamp.
-          if (outcome.verdict() == Verdict.COMMITTED
-              && commit.getRecord().hasTimeToLive()
-              && !commit.submission.isResubmission()) {
+          if (outcome.verdict() == Verdict.COMMITTED && commit.hasLiveExpiringWrites()) {
             call.sendReply(
                 CommitReply.ofExpiringWrites(call.requestId(), outcome, commit.expiryBaseMillis));
           } else {

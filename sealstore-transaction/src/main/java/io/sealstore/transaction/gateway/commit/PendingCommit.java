@@ -35,6 +35,9 @@ final class PendingCommit {
   /** The time from which the last copy's times to live count. */
   long expiryBaseMillis;
 
+  /** The log time at the last copy, once it has a verdict. */
+  long logTimeMillis;
+
   PendingCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
     this.call = call;
     this.submission = submission;
@@ -43,6 +46,17 @@ final class PendingCommit {
 
   TransactionRecord getRecord() {
     return submission.transaction();
+  }
+
+  /**
+   * Returns whether the committed record has times to live that count from {@link
+   * #expiryBaseMillis}, and had not ended at its position. The verdict of a resubmission can be
+   * that of a copy with another stamp.
+   */
+  boolean hasLiveExpiringWrites() {
+    return getRecord().hasTimeToLive()
+        && !submission.isResubmission()
+        && logTimeMillis - expiryBaseMillis < getRecord().getMinTimeToLiveMillis();
   }
 
   /** Returns the approximate size that the record adds to an entry. */
