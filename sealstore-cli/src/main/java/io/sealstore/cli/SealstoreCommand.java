@@ -44,6 +44,7 @@ public final class SealstoreCommand implements IVersionProvider {
           InitCommand.class,
           CredentialsCommand.class,
           ServerCommand.class,
+          CreateCacheCommand.class,
           BootstrapCommand.class,
           StatusCommand.class,
           OperationCommands.ReloadCommand.class,

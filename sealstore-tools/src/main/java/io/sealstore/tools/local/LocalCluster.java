@@ -388,7 +388,7 @@ public final class LocalCluster {
   }
 
   /** Deleting an absent record takes the whole commit path and leaves nothing behind. */
-  private void commitProbeTransaction() {
+  void commitProbeTransaction() {
     Key key = Key.ofSystemTable("probe", UUID.randomUUID().toString().getBytes(UTF_8), new byte[0]);
     try (var client = SealstoreClient.connect(ClientConfig.load(clusterFile))) {
       client.runTransaction(transaction -> {
