@@ -30,5 +30,5 @@ The models need no change: a gateway is now one more client of `transaction_comm
 | Record | Id | Origin position |
 |---|---|---|
 | Conditional transaction, its cancellation, and a refreshed record | The client's | The client's, unchanged |
-| Purge, start and end of a pin | Random, and used once | Fixed with the id |
+| Purge, start and end of a pin | The gateway's, from the same slots | Released before the id is taken |
 | Resubmission after a lost entry or upload | That of the original | That of the original |

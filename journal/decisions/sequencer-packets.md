@@ -156,3 +156,20 @@ Preallocation now copies its zeros through a buffer of its own, and in the next 
 
 Only fewer hops of a different kind: records at the gateways, which would need a replay that costs a gateway far less than today's,
 or machines whose network does not cost 1 ms a hop. A reader that serves reads on a second thread would raise the ceiling and shorten the tail.
+
+## Answering a round at once
+
+A fresh read now runs beside its barrier, so the wait of a `Watermark` for its `Bound` is on the read's critical path. A variant of `AppendPathBenchmark` measured it with 24 gateways, 2 stripes,
+round trips of 2 ms, and 20,000 reads and as many commits a second. The simulator charges nothing for a packet.
+
+| The `Watermark` | Read p50, p99, ms | Commit p50, p99, ms | Sequencer's packets out and in, a second |
+|---|---|---|---|
+| Waits for the `Bound` | 6.4, 9.0 | 9.9, 12.8 | 17,100 and 13,200 |
+| Is sent at once | 5.4, 7.2 | 9.5, 12.0 | 28,500 and 18,700 |
+
+That is 1 ms for 56% more packets at the one machine whose packet rate was the limit, so the wait stays.
+
+The pattern probe sends both replies at once, in one packet. That needs the filter to run when a request arrives, which with several stripes is not the order of the log. Neither way around that works:
+
+- **The round's last offset as every write's position.** A client that reuses its last commit has that commit's exact position as its snapshot, so the filter would refuse each payment after a hold.
+- **True positions, out of order.** The tables would tolerate it. But a reservation ends when its holder passes, and a later writer could then get an earlier offset and abort the holder.
