@@ -2,9 +2,11 @@
 
 import argparse
 import collections
+import contextlib
 import json
 import math
 import os
+import re
 import shutil
 import statistics
 import subprocess
@@ -71,6 +73,20 @@ def read_cpu_micros(pids_by_role):
     return {role: count * 1e6 / os.sysconf("SC_CLK_TCK") for role, count in ticks.items()}
 
 
+def read_thread_micros(pids_by_role):
+    """Returns the CPU time by (role, thread name without its number, thread id, mode)."""
+    micros = collections.Counter()
+    for role, pids in pids_by_role.items():
+        for path in (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/stat")):
+            # A thread can end at any time.
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                name, _, fields = path.read_text().partition("(")[2].rpartition(")")
+                for mode, ticks in zip(("user", "system"), fields.split()[11:13]):
+                    key = (role, re.sub(r"[-# ]*\d+", "", name), path.parent.name, mode)
+                    micros[key] = int(ticks) * 1e6 / os.sysconf("SC_CLK_TCK")
+    return micros
+
+
 def read_usage(directory, pids):
     """Returns the resident memory of `pids`, and the used and free disk space of `directory`."""
     du_output = subprocess.run(["du", "-sB1", directory], capture_output=True, text=True).stdout
@@ -96,12 +112,12 @@ def start_generators(cluster, options, report_file):
 
 
 def run_onsale(cluster, options):
-    """Returns the report, the CPU microseconds by role, and the servers' usage in each second."""
+    """Returns the report, the CPU microseconds by role and by thread, and each second's usage."""
     pids_by_role = collections.defaultdict(list)
     for pid_file in sorted((cluster.directory / "pids").glob("*.pid")):
         pids_by_role[pid_file.name.split("-")[0]].append(pid_file.read_text().split()[0])
     server_pids = [pid for pids in pids_by_role.values() for pid in pids]
-    cpu_samples, usages = [], []
+    cpu_samples, thread_samples, usages = [], [], []
     # A long run's report exceeds a pipe's capacity, and would block while stderr is being read.
     with tempfile.TemporaryFile() as report_file:
         generators = start_generators(cluster, options, report_file)
@@ -112,12 +128,13 @@ def run_onsale(cluster, options):
                 usages.append(read_usage(cluster.directory, server_pids))
             if line.strip() in ("measurement started", "auditing"):
                 cpu_samples.append(read_cpu_micros(pids_by_role))
+                thread_samples.append(read_thread_micros(pids_by_role))
         report_file.seek(0)
         output = report_file.read()
     if not output:
         raise SystemExit("the benchmark ended without a report")
     cpu_micros = {role: cpu_samples[1][role] - micros for role, micros in cpu_samples[0].items()}
-    return json.loads(output), cpu_micros, usages
+    return json.loads(output), cpu_micros, thread_samples[1] - thread_samples[0], usages
 
 
 def print_series(title, values, aggregate):
@@ -141,6 +158,21 @@ def print_usage(usages):
     print(f"{min(usage.free_bytes for usage in usages) / 1e9:.0f} GB of disk left")
 
 
+def print_threads(thread_micros, commits_per_second, duration_seconds):
+    """Prints each kind of thread that takes 0.2 us per commit or more."""
+    commit_count = max(1, commits_per_second * duration_seconds)
+    by_mode = collections.defaultdict(collections.Counter)
+    by_thread = collections.defaultdict(collections.Counter)
+    for (role, name, thread_id, mode), micros in thread_micros.items():
+        by_mode[role, name][mode] += micros / commit_count
+        by_thread[role, name][thread_id] += micros / 1e6 / duration_seconds
+    print("Threads: user+system us per commit (utilization of the busiest)")
+    for (role, name), modes in sorted(by_mode.items()):
+        if modes.total() >= 0.2:
+            utilization = max(by_thread[role, name].values())
+            print(f"  {role} {name}: {modes['user']:.1f}+{modes['system']:.1f} ({utilization:.0%})")
+
+
 def print_result(report, cpu_micros, duration_seconds):
     commit_count = max(1, report["commitsPerSecond"] * duration_seconds)
     if "timeline" in report:
@@ -159,10 +191,12 @@ def print_result(report, cpu_micros, duration_seconds):
 
 
 def run_benchmark(cluster, arguments):
-    report, cpu_micros, usages = run_onsale(cluster, arguments.bench_options)
+    report, cpu_micros, thread_micros, usages = run_onsale(cluster, arguments.bench_options)
     options = list_arguments(arguments.local_options | arguments.bench_options)
     print(f"{len(os.sched_getaffinity(0))} CPUs:", *options)
     print(f"{cluster.fetch_status()['epoch'] - 1} epoch changes")
     print_usage(usages)
-    print_result(report, cpu_micros, int(arguments.bench_options["--duration"]))
+    duration_seconds = int(arguments.bench_options["--duration"])
+    print_threads(thread_micros, report["commitsPerSecond"], duration_seconds)
+    print_result(report, cpu_micros, duration_seconds)
     sys.exit(0 if report["auditPassed"] else 1)
