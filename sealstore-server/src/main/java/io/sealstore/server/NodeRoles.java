@@ -80,7 +80,7 @@ public final class NodeRoles {
       case LAYOUT -> new LayoutServer(context, guard.getDisk(), settings.layout());
       case SEQUENCER -> createSequencer(context, settings);
       case STORAGE -> createStorage(context, guard.getDisk(), settings);
-      case READER -> new Reader(context, settings.reader());
+      case READER -> new Reader(context, guard.getDisk(), settings.reader());
       case GATEWAY -> createGateway(context, guard, settings);
     };
   }

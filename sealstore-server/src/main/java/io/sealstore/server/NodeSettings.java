@@ -7,6 +7,7 @@ import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.lang.management.ManagementFactory;
@@ -78,6 +79,10 @@ public record NodeSettings(
 
   public NodeSettings withCheckpoints(CheckpointSettings checkpoints) {
     return new NodeSettings(layout, storage, reader.withCheckpoints(checkpoints), gateway);
+  }
+
+  public NodeSettings withShardFiles(ShardFileSettings files) {
+    return new NodeSettings(layout, storage, reader.withFiles(files), gateway);
   }
 
   /** Applies the bind interval and the replay bound that follow from {@code cluster}. */

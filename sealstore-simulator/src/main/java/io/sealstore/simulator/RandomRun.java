@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.protocol.Role;
 import io.sealstore.simulator.fault.FaultInjector;
 import io.sealstore.simulator.fault.LastingFaults;
+import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.ValueFormat;
 import io.sealstore.simulator.workload.Workload;
@@ -54,6 +55,14 @@ public final class RandomRun {
         cluster.waitUntilServing();
       }
       runFaults(cluster, simulation.drawBoolean(BEYOND_TOLERANCE_RATE));
+    }
+    // No random fault changes memory, so a reload would hide a bug in replay or in a reader's
+    // files.
+    long divergenceCount = simulation.getPathCounts().getOrDefault("reader_divergences_total", 0L);
+    if (divergenceCount > 0) {
+      throw simulation.createFailure(
+          Property.SAME_PREFIX.createViolation(
+              "readers reloaded divergenceCount=" + divergenceCount + " times"));
     }
     return simulation;
   }

@@ -3,6 +3,7 @@ package io.sealstore.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.file.DamagedEntryException;
 import io.sealstore.protocol.Role;
@@ -225,6 +226,13 @@ public final class SimulatedNode {
   /** Unlike {@link #setDiskLatency}, it makes every disk task take exactly this long. */
   public void setDiskTaskDuration(Duration duration) {
     diskDelayNanos = () -> duration.toNanos() / 2;
+  }
+
+  /** Delays each later task of {@code queue} by {@code delay} more, until the incarnation ends. */
+  public void delayDiskQueue(Disk.Queue queue, Duration delay) {
+    if (disk != null) {
+      disk.delayQueue(queue, delay.toNanos());
+    }
   }
 
   private static LongSupplier createRandomDelay(Simulation simulation, long boundNanos) {

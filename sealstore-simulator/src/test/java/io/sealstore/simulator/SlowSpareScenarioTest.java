@@ -67,8 +67,9 @@ class SlowSpareScenarioTest {
     replaceSlowReplica();
     slowNode.setDiskLatency(Duration.ofSeconds(6).toNanos());
 
+    // Only about one task in 20 draws a duration that counts as a stall.
     boolean hasStalled =
-        cluster.tryPollUntil(() -> slowNode.getHealth().isDiskStalled(), Duration.ofMinutes(3));
+        cluster.tryPollUntil(() -> slowNode.getHealth().isDiskStalled(), Duration.ofMinutes(30));
 
     assertThat(hasStalled).as("hasStalled").isFalse();
   }

@@ -96,6 +96,7 @@ class TableScanScenarioTest {
             base.reader().replayFormat(),
             defaults.store(),
             defaults.checkpoints(),
+            defaults.files(),
             /* maxReplyBytes= */ 700,
             defaults.maxQueuedBytes(),
             RETENTION.toNanos(),

@@ -36,7 +36,10 @@ class WireSchemaTest {
           "log.storage.file.ProgressFile$Progress",
           "log.storage.file.StoredState",
           "server.identity.OwnerFile$Contents",
-          "tools.backup.BackupManifest");
+          "tools.backup.BackupManifest",
+          "transaction.checkpoint.Checkpoints$SavedState",
+          "transaction.file.Manifest",
+          "transaction.file.VerdictPage");
 
   private final SortedSet<String> declarations = new TreeSet<>();
 

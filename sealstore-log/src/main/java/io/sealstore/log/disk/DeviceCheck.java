@@ -25,7 +25,10 @@ public final class DeviceCheck {
    *     ends the incarnation.
    */
   public static void checkDevice(Directory directory, IOException readFailure) throws IOException {
-    List<String> names = directory.listFiles().reversed();
+    List<String> names =
+        directory.listFiles().reversed().stream()
+            .filter(name -> !name.startsWith(Directory.CACHE_PREFIX))
+            .toList();
     List<String> stateNames =
         names.stream()
             .filter(

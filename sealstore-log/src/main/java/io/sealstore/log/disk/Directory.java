@@ -13,6 +13,9 @@ public interface Directory {
    */
   int TRIAL_DIVISOR = 4;
 
+  /** Starts the name of each file of a reader. They are a cache, and may be deleted at any time. */
+  String CACHE_PREFIX = "shard-";
+
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
 

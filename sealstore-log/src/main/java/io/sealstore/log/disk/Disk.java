@@ -2,6 +2,7 @@ package io.sealstore.log.disk;
 
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs blocking file operations away from the state machine's thread. */
 public interface Disk {
@@ -16,12 +17,18 @@ public interface Disk {
     /** A storage node's seal and trim records, which must not delay the log. */
     STORAGE_STATE,
     /** Preallocation, deletion and scrubbing. */
-    BACKGROUND
+    BACKGROUND,
+    /** All changes of a reader's files. */
+    SHARD_WRITE,
+    /** The sequential load of a reader's records. */
+    SHARD_SCAN,
+    /** The loads of single partitions, on which reads wait. */
+    SHARD_LOOKUP
   }
 
   /** File operations. A task touches no state that the state machine uses while it runs. */
   @FunctionalInterface
-  interface Task<T> {
+  interface Task<T extends @Nullable Object> {
     T run(Directory directory) throws IOException;
   }
 

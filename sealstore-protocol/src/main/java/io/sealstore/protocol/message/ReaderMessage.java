@@ -43,6 +43,7 @@ public sealed interface ReaderMessage extends Message {
    * isMemoryFull}, gateways refuse new puts into those buckets. {@code logTimeMillis} is that of
    * the snapshot. Gateways advance log time once {@code dueMillis} has passed. No present record
    * expires before then, and while a purge is outstanding it is at most the log time (rule 13).
+   * While {@code isLoading}, a read may wait for the reader's disk.
    */
   @WireId(44)
   record ReaderProgress(
@@ -51,7 +52,8 @@ public sealed interface ReaderMessage extends Message {
       boolean isMemoryFull,
       BucketRange buckets,
       long logTimeMillis,
-      long dueMillis)
+      long dueMillis,
+      boolean isLoading)
       implements ReaderMessage {}
 
   /**

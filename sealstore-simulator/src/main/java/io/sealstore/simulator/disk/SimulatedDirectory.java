@@ -54,12 +54,12 @@ public final class SimulatedDirectory implements Directory {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    return new Handle(findOrCreateFile(name), /* isCached= */ true);
+    return new Handle(name, /* isCached= */ true);
   }
 
   @Override
   public DiskFile openUncachedFile(String name) throws IOException {
-    return new Handle(findOrCreateFile(name), /* isCached= */ false);
+    return new Handle(name, /* isCached= */ false);
   }
 
   /** Writes through the page cache, which can fail in more ways than a direct write. */
@@ -72,7 +72,7 @@ public final class SimulatedDirectory implements Directory {
   public void renameFile(String sourceName, String targetName) throws IOException {
     SimulatedFile file = files.get(sourceName);
     if (file == null) {
-      throw isDamaged
+      throw isDamaged || isCacheFile(sourceName)
           ? new InjectedDiskFault("sourceName=" + sourceName + " was deleted")
           : new FileNotFoundException("sourceName=" + sourceName);
     }
@@ -136,6 +136,24 @@ public final class SimulatedDirectory implements Directory {
     copy.durableFiles.putAll(copy.files);
     copy.isDamaged = isDamaged;
     return copy;
+  }
+
+  public static boolean isCacheFile(String name) {
+    return name.startsWith(CACHE_PREFIX);
+  }
+
+  /** Durably replaces a reader's files by those of {@code source}, and changes no other file. */
+  public void replaceCacheFiles(SimulatedDirectory source) {
+    Map<String, SimulatedFile> replacements = source.createCopy().files;
+    replacements.keySet().removeIf(name -> !isCacheFile(name));
+    Consumer<Map<String, SimulatedFile>> change =
+        entries -> {
+          entries.keySet().removeIf(SimulatedDirectory::isCacheFile);
+          entries.putAll(replacements);
+        };
+    change.accept(files);
+    change.accept(durableFiles);
+    unsyncedChanges.add(change);
   }
 
   /** Keeps a random subset of the unsynced sectors and directory changes. */
@@ -302,7 +320,7 @@ public final class SimulatedDirectory implements Directory {
               ? simulation.getRandom().nextInt(contentSize)
               : contentSize - (int) simulation.drawLogUniform(1, contentSize);
       simulation.writeTrace("damage file=" + name + " position=" + position);
-      isDamaged = true;
+      isDamaged |= !isCacheFile(name);
       damage.applyDamage(name, file, position);
     }
   }
@@ -334,11 +352,13 @@ public final class SimulatedDirectory implements Directory {
   }
 
   private final class Handle implements DiskFile {
+    private final String name;
     private final SimulatedFile file;
     private final boolean isCached;
 
-    Handle(SimulatedFile file, boolean isCached) {
-      this.file = file;
+    Handle(String name, boolean isCached) throws IOException {
+      this.name = name;
+      this.file = findOrCreateFile(name);
       this.isCached = isCached;
     }
 
@@ -378,7 +398,7 @@ public final class SimulatedDirectory implements Directory {
     public void sync() throws IOException {
       beginOperation();
       if (failsNextSync) {
-        failsNextSync = false;
+        failsNextSync = isCacheFile(name); // A reader's fsync does not spare that of a log.
         if (hasDeviceCache) {
           file.failFlush(simulation.getRandom());
           simulation.countPath("disk_failed_flushes", 1);

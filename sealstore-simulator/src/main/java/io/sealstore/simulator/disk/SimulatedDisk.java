@@ -1,6 +1,7 @@
 package io.sealstore.simulator.disk;
 
 import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.Disk.Task;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -21,11 +23,13 @@ public final class SimulatedDisk implements Disk {
   private static final int MAX_OPERATIONS_PER_TASK = 6;
 
   private static final class QueuedTask<T> {
+    final Queue queue;
     final Task<T> task;
     final Consumer<T> onCompletion;
     boolean hasStarted;
 
-    QueuedTask(Task<T> task, Consumer<T> onCompletion) {
+    QueuedTask(Queue queue, Task<T> task, Consumer<T> onCompletion) {
+      this.queue = queue;
       this.task = task;
       this.onCompletion = onCompletion;
     }
@@ -36,6 +40,8 @@ public final class SimulatedDisk implements Disk {
   private final LongSupplier delayNanos;
   private final Map<Queue, Deque<QueuedTask<?>>> tasksByQueue = new EnumMap<>(Queue.class);
 
+  private final Map<Queue, Long> addedNanosByQueue = new EnumMap<>(Queue.class);
+
   public SimulatedDisk(
       SimulatedProcess process, SimulatedDirectory directory, LongSupplier delayNanos) {
     this.process = process;
@@ -43,10 +49,15 @@ public final class SimulatedDisk implements Disk {
     this.delayNanos = delayNanos;
   }
 
+  /** Delays each later task of {@code queue} by {@code addedNanos} more. */
+  public void delayQueue(Queue queue, long addedNanos) {
+    addedNanosByQueue.put(queue, addedNanos);
+  }
+
   @Override
   public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
     Deque<QueuedTask<?>> tasks = tasksByQueue.computeIfAbsent(queue, _ -> new ArrayDeque<>());
-    tasks.add(new QueuedTask<>(task, onCompletion));
+    tasks.add(new QueuedTask<>(queue, task, onCompletion));
     if (tasks.size() == 1) {
       startNextTask(tasks);
     }
@@ -71,7 +82,9 @@ public final class SimulatedDisk implements Disk {
 
   private void startNextTask(Deque<QueuedTask<?>> tasks) {
     if (!tasks.isEmpty()) {
-      process.scheduleEvent(delayNanos.getAsLong(), () -> runTask(tasks, tasks.getFirst()));
+      long addedNanos = addedNanosByQueue.getOrDefault(tasks.getFirst().queue, 0L);
+      process.scheduleEvent(
+          addedNanos + delayNanos.getAsLong(), () -> runTask(tasks, tasks.getFirst()));
     }
   }
 

@@ -75,6 +75,7 @@ public final class FaultInjector {
   private final NetworkFaults networkFaults;
   private final BarrierFaults barrierFaults;
   private final DiskFaults diskFaults;
+  private final ReaderFileFaults readerFaults;
   private final ClockFaults clockFaults;
   private final List<FaultKind> kinds = new ArrayList<>();
   private final List<Runnable> pendingRepairs = new ArrayList<>();
@@ -89,6 +90,7 @@ public final class FaultInjector {
     this.networkFaults = new NetworkFaults(simulation, cluster.getNetwork());
     this.barrierFaults = new BarrierFaults(cluster, networkFaults);
     this.diskFaults = new DiskFaults(cluster, exceedsTolerance);
+    this.readerFaults = new ReaderFileFaults(cluster, diskFaults);
     this.clockFaults = new ClockFaults(cluster);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(80, 700));
     this.maxDurationMillis = simulation.drawElement(List.of(200, 800, 2500));
@@ -269,6 +271,8 @@ public final class FaultInjector {
       case OLD_DISK -> diskFaults.restoreBackup(node);
       case FOREIGN_DISK -> diskFaults.mountForeignDisk(node);
       case FULL_MEMORY -> limitMemory(simulation.drawElement(cluster.getNodes(Role.READER)));
+      case RESTART_OF_READERS -> readerFaults.restartReaders();
+      case READER_FILES -> readerFaults.startFault();
       case DRAIN -> drainNode(node);
       case ADVANCE -> advanceOffsets();
       case CHECKPOINT -> {

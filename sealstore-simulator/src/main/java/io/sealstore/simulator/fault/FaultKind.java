@@ -45,6 +45,10 @@ public enum FaultKind {
   FOREIGN_DISK,
   /** Restarts a reader with a memory limit that its records may exceed, and later without it. */
   FULL_MEMORY,
+  /** Restarts all readers at once. */
+  RESTART_OF_READERS,
+  /** Any fault of a reader's disk, or of its files. */
+  READER_FILES,
   /** An operator's request, which races with the faults. */
   DRAIN,
   /** The first step of a restore, which leaves a gap in the log. */

@@ -189,6 +189,7 @@ final class Scenario {
             RecordSource.FORMAT,
             defaults.store(),
             checkpoints,
+            defaults.files(),
             defaults.maxReplyBytes(),
             defaults.maxQueuedBytes(),
             defaults.snapshotRetentionNanos(),

@@ -364,10 +364,10 @@ public final class ClusterAdmin implements AutoCloseable {
         .runCheckpoint(timeout);
   }
 
-  /** Completes with the durable trim offset of a storage node, or empty if it reports none. */
-  CompletableFuture<OptionalLong> fetchTrimOffset(String nodeId) {
+  /** Completes with the sample {@code name} of a node, or empty if it reports none. */
+  CompletableFuture<OptionalLong> fetchSample(String nodeId, String name) {
     return fetchMetrics(nodeId)
-        .thenApply(reply -> OptionalLong.of(getSampleValue(reply, "storage_trim_offset")))
+        .thenApply(reply -> OptionalLong.of(getSampleValue(reply, name)))
         .exceptionally(_ -> OptionalLong.empty());
   }
 

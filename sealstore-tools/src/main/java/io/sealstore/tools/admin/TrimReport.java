@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The storage nodes that may still hold trimmed entries. A checkpoint waits neither for spares nor
@@ -14,8 +15,10 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param untrimmedNodeIds those that do not answer, or report a lower trim offset
  * @param hasUntrimmedReplica whether the layout names one of them, or is unknown
+ * @param unerasedReaderIds the readers that do not answer, or whose files may hold deleted values
  */
-public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedReplica) {
+public record TrimReport(
+    List<String> untrimmedNodeIds, boolean hasUntrimmedReplica, List<String> unerasedReaderIds) {
   /** A node that has missed a trim asks one of its peers about once a second. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -26,23 +29,28 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + COPY_TIMEOUT.toNanos();
     while (true) {
-      Map<String, OptionalLong> offsetsById = fetchUntrimmedOffsets(admin, trimOffset);
+      Map<String, OptionalLong> offsetsById =
+          fetchLowerOffsets(admin, Role.STORAGE, "storage_trim_offset", trimOffset);
+      Map<String, OptionalLong> readerOffsetsById =
+          fetchLowerOffsets(admin, Role.READER, "reader_erased_offset", trimOffset);
       List<String> nodeIds = List.copyOf(offsetsById.keySet());
       boolean hasReplica = !nodeIds.isEmpty() && mayContainReplica(admin, nodeIds);
       boolean isPending =
-          hasReplica || offsetsById.values().stream().anyMatch(OptionalLong::isPresent);
+          hasReplica
+              || Stream.concat(offsetsById.values().stream(), readerOffsetsById.values().stream())
+                  .anyMatch(OptionalLong::isPresent);
       if (!isPending || System.nanoTime() - deadlineNanos > 0) {
-        return new TrimReport(nodeIds, hasReplica);
+        return new TrimReport(nodeIds, hasReplica, List.copyOf(readerOffsetsById.keySet()));
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  private static Map<String, OptionalLong> fetchUntrimmedOffsets(
-      ClusterAdmin admin, long trimOffset) {
+  private static Map<String, OptionalLong> fetchLowerOffsets(
+      ClusterAdmin admin, Role role, String sampleName, long trimOffset) {
     Map<String, CompletableFuture<OptionalLong>> repliesById = new TreeMap<>();
-    for (String nodeId : admin.getConfig().toTopology().getNodeIds(Role.STORAGE)) {
-      repliesById.put(nodeId, admin.fetchTrimOffset(nodeId));
+    for (String nodeId : admin.getConfig().toTopology().getNodeIds(role)) {
+      repliesById.put(nodeId, admin.fetchSample(nodeId, sampleName));
     }
     Map<String, OptionalLong> offsetsById = new TreeMap<>();
     repliesById.forEach((nodeId, reply) -> offsetsById.put(nodeId, reply.join()));

@@ -27,6 +27,7 @@ import io.sealstore.server.NodeSettings;
 import io.sealstore.server.disk.FileDisk;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreSettings;
@@ -209,6 +210,13 @@ final class PrivateCluster implements AutoCloseable {
         base.reader()
             .withReplayFormat(new ReplayFormat(8, 1 << 12, 75_000, 1 << 9, 1 << 16, 1 << 18))
             .withMemory(new StoreSettings(1 << 20, 4, 512, 2 << 20), Long.MAX_VALUE)
+            .withFiles(
+                new ShardFileSettings(
+                    /* minSaveLogBytes= */ 1 << 20,
+                    /* bufferBytes= */ 1 << 20,
+                    base.reader().files().blockBytes(),
+                    /* stepBytes= */ 32 << 10,
+                    /* minFreeBytes= */ 0))
             .withCheckpoints(
                 new CheckpointSettings(
                     /* minLogBytes= */ 4 << 20,

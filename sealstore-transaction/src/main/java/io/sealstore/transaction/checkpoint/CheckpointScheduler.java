@@ -121,15 +121,31 @@ final class CheckpointScheduler {
     requestOffset = Math.max(requestOffset, offset);
   }
 
+  long getRequestOffset() {
+    return requestOffset;
+  }
+
+  /** Returns the last chunk of each checkpoint that has one above the base. */
+  List<Checkpoints.LastChunk> listLastChunks() {
+    return lastChunkOffsets.entrySet().stream()
+        .map(entry -> new Checkpoints.LastChunk(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Notes a chunk that this reader may have replayed before its restart. */
+  void recordChunk(ChunkHeader header, long offset) {
+    lastChunkOffsets.put(header, offset);
+    if (header.hasOnlyTables()) {
+      tablesStartOffset = Math.max(tablesStartOffset, header.startOffset());
+    }
+  }
+
   void handlePartDiscard() {
     discards.cancelAppends();
   }
 
   void handleChunk(long epoch, long offset, ChunkHeader header) {
-    lastChunkOffsets.put(header, offset);
-    if (header.hasOnlyTables()) {
-      tablesStartOffset = Math.max(tablesStartOffset, header.startOffset());
-    }
+    recordChunk(header, offset);
     var point = new LogPoint(offset, currentState.get().replayer().getLogBytes());
     streams.forEach(stream -> stream.handleChunk(epoch, header, point, pace));
   }

@@ -8,12 +8,15 @@ import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,12 @@ public final class Checkpoints {
     /** A chunk was trimmed. The partly loaded state must be replaced by an empty one. */
     void handleTrimmed(long trimOffset);
   }
+
+  /** The last chunk that a checkpoint has had so far. */
+  public record LastChunk(ChunkHeader header, long offset) {}
+
+  /** What a reader that restarts from its files no longer replays. */
+  public record SavedState(byte[] anchor, List<LastChunk> lastChunks) {}
 
   private final NodeHealth health;
   private final BucketRange buckets;
@@ -103,6 +112,44 @@ public final class Checkpoints {
     scheduler.stopWriting();
     health.checkpointBytes = 0;
     locator.startSearch(trimOffset);
+  }
+
+  /**
+   * Continues with a state from the reader's files, in place of a restore. Nothing is written or
+   * trimmed until {@link #handleLoaded}.
+   *
+   * @param savedState a result of {@link #exportState}
+   */
+  public void resumeState(
+      Replayer replayer, RecordStore store, byte[] savedState, long requestOffset) {
+    isRestoring = true;
+    state = new CheckpointedState(replayer, store);
+    SavedState saved = RecordCodec.decode(SavedState.class, savedState);
+    catalog.addAnchor(saved.anchor());
+    saved.lastChunks().forEach(chunk -> scheduler.recordChunk(chunk.header(), chunk.offset()));
+    scheduler.handleRequest(requestOffset);
+    trimmer.handleRequest(requestOffset);
+  }
+
+  /** Declares that the store of {@link #resumeState} holds all records. */
+  public void handleLoaded() {
+    isRestoring = false;
+  }
+
+  public byte[] exportState() {
+    return RecordCodec.encode(new SavedState(catalog.encodeAnchor(), scheduler.listLastChunks()));
+  }
+
+  /**
+   * Returns the offset of the last request for a checkpoint that this reader has replayed, or 0.
+   */
+  public long getRequestOffset() {
+    return scheduler.getRequestOffset();
+  }
+
+  /** Returns an offset that a saved state must have reached, or the next trim may pass it. */
+  public long getRequiredOffset() {
+    return Math.max(getRequestOffset(), catalog.getNewestTables().getStartOffset());
   }
 
   /** Stops using the state until the next {@link #startRestore}. The tailer must be stopped. */

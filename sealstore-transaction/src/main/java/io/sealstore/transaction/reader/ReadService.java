@@ -39,7 +39,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +57,17 @@ final class ReadService {
   private final ReadExecutor executor;
   private final RequestQueue<ReadQuery> queue;
   private final FairScheduler<Waiter<ReadQuery>> scheduler;
+  private final ColdReads coldReads;
   private final Counter scheduledCounter;
   private final Map<Reason, Counter> refusalCounters = new EnumMap<>(Reason.class);
   private final OnDemandTimer flushTimer;
 
   ReadService(
-      Environment environment, ReaderSettings settings, Shard shard, ReadExecutor executor) {
+      Environment environment,
+      ReaderSettings settings,
+      Shard shard,
+      ReadExecutor executor,
+      LongConsumer partitionRequester) {
     this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
@@ -70,6 +75,7 @@ final class ReadService {
     this.queue = new RequestQueue<>(environment, maxQueuedBytes, this::handleTimeout);
     this.scheduler = new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
     this.flushTimer = new OnDemandTimer(environment, () -> {});
+    this.coldReads = new ColdReads(environment, partitionRequester, this::refuseUntilCurrent);
     this.scheduledCounter =
         environment
             .getMetrics()
@@ -91,7 +97,8 @@ final class ReadService {
 
   /** Answers the requests whose position {@code state} has applied. */
   void answerRequests(ShardState state) {
-    List<Waiter<ReadQuery>> waiters = queue.removeReady(state.getAppliedSnapshot());
+    List<Waiter<ReadQuery>> waiters =
+        coldReads.selectReadyReads(state, queue.removeReady(state.getAppliedSnapshot()));
     if (waiters.isEmpty() && scheduler.isEmpty()) {
       return;
     }
@@ -120,15 +127,14 @@ final class ReadService {
 
   /** Refuses all requests, so that their gateways turn to another reader at once. */
   void refuseRequests() {
-    Consumer<Waiter<ReadQuery>> refuser =
-        waiter ->
-            refuseRequest(
-                waiter.peer,
-                waiter.request.request(),
-                Reason.UNAVAILABLE,
-                "the reader is catching up");
-    queue.removeReady(Long.MAX_VALUE).forEach(refuser);
-    scheduler.removeRequests(refuser);
+    queue.removeReady(Long.MAX_VALUE).forEach(this::refuseUntilCurrent);
+    scheduler.removeRequests(this::refuseUntilCurrent);
+    coldReads.refuseReads();
+  }
+
+  private void refuseUntilCurrent(Waiter<ReadQuery> waiter) {
+    refuseRequest(
+        waiter.peer, waiter.request.request(), Reason.UNAVAILABLE, "the reader is catching up");
   }
 
   private void handleRead(Peer peer, ShardRead read) {

@@ -4,6 +4,8 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
@@ -15,6 +17,8 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.Checkpoints;
+import io.sealstore.transaction.file.FileSet;
+import io.sealstore.transaction.file.Savepoint;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
@@ -46,6 +50,8 @@ public final class Reader {
   private final ReleaseTracker releases;
   private final LogTailer tailer;
   private final Checkpoints checkpoints;
+  private final ShardLoader loader;
+  private final ShardSaver saver;
   private final PurgeScheduler purges;
   private final MemoryReclaimer memory;
   private final MemoryGuard memoryGuard;
@@ -55,7 +61,7 @@ public final class Reader {
   private boolean isServing;
   private long purgeLagMillis;
 
-  public Reader(NodeContext context, ReaderSettings settings) {
+  public Reader(NodeContext context, Disk disk, ReaderSettings settings) {
     this.context = context;
     this.environment = context.environment();
     this.settings = settings;
@@ -68,7 +74,7 @@ public final class Reader {
     var executor =
         new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes(), retention);
     this.purges = new PurgeScheduler(context, shard);
-    this.reads = new ReadService(environment, settings, shard, executor);
+    this.reads = new ReadService(environment, settings, shard, executor, this::requestPartition);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
     this.auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
@@ -91,6 +97,32 @@ public final class Reader {
             tailer,
             auditor,
             listener);
+    var cacheDisk = new CacheDisk(disk);
+    var files =
+        new FileSet(
+            settings.files(),
+            DiskOwner.of(context),
+            shard.buckets(),
+            /* firstFileId= */ environment.getSelf().incarnation());
+    this.loader =
+        new ShardLoader(
+            environment,
+            cacheDisk,
+            settings,
+            shard.buckets(),
+            releases,
+            this::createEmptyState,
+            listener);
+    this.saver =
+        new ShardSaver(
+            context,
+            cacheDisk,
+            settings.files(),
+            shard.buckets(),
+            files,
+            releases,
+            checkpoints,
+            () -> state);
     environment.addMessageHandler(PollReader.class, (gateway, _) -> handlePoll(gateway));
     environment.addMessageHandler(
         RenewSnapshot.class, (_, renewal) -> retention.renewSnapshot(renewal.snapshot()));
@@ -103,13 +135,20 @@ public final class Reader {
             () -> state,
             releases::getTrimOffset,
             listener);
-    environment.addShutdownHandler(() -> state.close());
+    environment.addShutdownHandler(() -> {
+      loader.closeState();
+      state.close();
+    });
     registerGauges(environment.getMetrics());
-    checkpoints.startRestore(Layout.FIRST_OFFSET, state.getReplayer(), state.getStore());
+    loader.openFiles(files);
   }
 
   ShardState getState() {
     return state;
+  }
+
+  private void requestPartition(long partitionHash) {
+    loader.requestPartition(partitionHash);
   }
 
   /** A stopping reader still answers what is in flight, while the gateways turn to others. */
@@ -118,14 +157,16 @@ public final class Reader {
     long snapshot = state.getAppliedSnapshot();
     boolean isAvailable = isServing && !context.health().isStopping;
     long logTimeMillis = state.getReplayer().getLogTime().millis();
-    long purgeDueMillis = purges.findDueMillis();
+    boolean isLoaded = state.isLoaded();
+    // A record that is not loaded may have any expiry time.
+    long purgeDueMillis = isLoaded ? purges.findDueMillis() : 0;
     memory.measureStore();
     RecordStore store = state.getStore();
     store.submitQuery(
         /* recordCount= */ 0,
         () -> Math.min(purgeDueMillis, store.findDueMillis()),
         dueMillis -> {
-          purgeLagMillis = Math.max(0, logTimeMillis - dueMillis);
+          purgeLagMillis = isLoaded ? Math.max(0, logTimeMillis - dueMillis) : 0;
           gateway.send(
               new ReaderProgress(
                   snapshot,
@@ -133,7 +174,8 @@ public final class Reader {
                   memory.isMemoryFull(),
                   shard.buckets(),
                   logTimeMillis,
-                  dueMillis));
+                  dueMillis,
+                  /* isLoading= */ !isLoaded));
         });
   }
 
@@ -152,6 +194,8 @@ public final class Reader {
     state.getStore().flushWrites();
     state.getStore().deliverResults();
     tailer.stop();
+    loader.stopLoading();
+    saver.deleteFiles();
     checkpoints.releaseState();
     purges.discardPurges();
     state.close();
@@ -179,7 +223,8 @@ public final class Reader {
     if (isServing) {
       state.recordServing();
       reads.answerRequests(state);
-      if (!state.getReplayer().isFenced() && !state.isCorrupt()) {
+      // A deferred write may have renewed a record that looks due, and no conflict would show it.
+      if (state.isLoaded() && !state.getReplayer().isFenced() && !state.isCorrupt()) {
         purges.continuePurges(state);
       }
     } else {
@@ -190,6 +235,7 @@ public final class Reader {
     if (state.isCorrupt()) {
       auditor.reportCorruptRecords();
     }
+    loader.continueLoading();
     inspections.answerRequests();
     verdictService.answerRequests();
   }
@@ -203,6 +249,10 @@ public final class Reader {
         () ->
             Math.max(
                 tailer.getLag(), context.health().missedWatermark - state.getAppliedOffset() - 1));
+    metrics.setGauge(
+        "reader_loading",
+        "1 while the reader loads its records from its files",
+        () -> state.isLoaded() ? 0 : 1);
     metrics.setGauge("reader_serving", "1 if the reader answers reads", () -> isServing ? 1 : 0);
     metrics.setGauge(
         "reader_read_steps",
@@ -247,7 +297,10 @@ public final class Reader {
   }
 
   private final class LogListener
-      implements LogTailer.Listener, Checkpoints.Listener, MemoryGuard.Listener {
+      implements LogTailer.Listener,
+          Checkpoints.Listener,
+          ShardLoader.Listener,
+          MemoryGuard.Listener {
     @Override
     public void discardState() {
       Reader.this.discardState();
@@ -262,7 +315,8 @@ public final class Reader {
     public void handleEntry(long epoch, long offset, byte[] entry) {
       EntryKind kind = EntryKind.of(entry);
       if (kind.isBatch()) {
-        state.applyBatch(offset, entry);
+        state.applyBatch(offset, entry, saver.getBuffer());
+        saver.flushIfFull();
         verdicts.publishVerdicts(state.getReplayer(), offset);
       } else {
         state.skipOffset(offset);
@@ -273,6 +327,9 @@ public final class Reader {
       if (kind != EntryKind.BATCH) {
         checkpoints.handleEntry(epoch, offset, entry);
         timeService.handleEntry(epoch, offset);
+      }
+      if (kind == EntryKind.PART_DISCARD) {
+        saver.checkFiles(); // The next entry may be a part again.
       }
     }
 
@@ -303,6 +360,37 @@ public final class Reader {
           state.getStore().getRecordCount());
       state.finishRestore(appliedOffset, firstServedOffset);
       tailer.start(appliedOffset + 1);
+    }
+
+    @Override
+    public void handleOpened(ShardState opened, Savepoint savepoint) {
+      LOG.info("Replaying after savedOffset={} while the records load", savepoint.offset());
+      state.close();
+      state = opened;
+      state.resumeAtSavepoint(savepoint);
+      checkpoints.resumeState(
+          state.getReplayer(),
+          state.getStore(),
+          savepoint.checkpointState(),
+          savepoint.requestOffset());
+      saver.resumeFiles(savepoint);
+      tailer.start(savepoint.offset() + 1);
+    }
+
+    @Override
+    public void handleLoaded() {
+      LOG.info("Loaded recordCount={} from the reader's files", state.getStore().getRecordCount());
+      checkpoints.handleLoaded();
+    }
+
+    @Override
+    public void handleCorruptRecords() {
+      auditor.reportCorruptRecords();
+    }
+
+    @Override
+    public void handleUnusableFiles() {
+      reloadState(Layout.FIRST_OFFSET);
     }
   }
 }

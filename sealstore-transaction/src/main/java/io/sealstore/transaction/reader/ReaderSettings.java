@@ -3,6 +3,7 @@ package io.sealstore.transaction.reader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreSettings;
 
@@ -22,6 +23,7 @@ public record ReaderSettings(
     ReplayFormat replayFormat,
     StoreSettings store,
     CheckpointSettings checkpoints,
+    ShardFileSettings files,
     int maxReplyBytes,
     long maxQueuedBytes,
     long snapshotRetentionNanos,
@@ -33,6 +35,7 @@ public record ReaderSettings(
           ReplayFormat.DEFAULT,
           StoreSettings.DEFAULT,
           CheckpointSettings.DEFAULT,
+          ShardFileSettings.DEFAULT,
           4 << 20,
           32 << 20,
           SECONDS.toNanos(60),
@@ -49,6 +52,7 @@ public record ReaderSettings(
         newFormat,
         store,
         checkpoints,
+        files,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,
@@ -62,6 +66,21 @@ public record ReaderSettings(
         replayFormat,
         store,
         newCheckpoints,
+        files,
+        maxReplyBytes,
+        maxQueuedBytes,
+        snapshotRetentionNanos,
+        digestHistorySize,
+        memoryLimitBytes,
+        counterLimitBytes);
+  }
+
+  public ReaderSettings withFiles(ShardFileSettings newFiles) {
+    return new ReaderSettings(
+        replayFormat,
+        store,
+        checkpoints,
+        newFiles,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,
@@ -75,6 +94,7 @@ public record ReaderSettings(
         replayFormat,
         newStore,
         checkpoints,
+        files,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,
@@ -88,6 +108,7 @@ public record ReaderSettings(
         replayFormat,
         store,
         checkpoints,
+        files,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,

@@ -5,8 +5,13 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.transaction.file.Savepoint;
+import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.PartialStore;
 import io.sealstore.transaction.store.RecordStore;
+import io.sealstore.transaction.store.StoreSettings;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a reader derives from a prefix of the log. A reload replaces it as a whole. */
@@ -14,6 +19,7 @@ final class ShardState implements AutoCloseable {
   private static final long MAX_HISTORY_BYTES = 256 << 20;
 
   private final BucketRange buckets;
+  private final StoreSettings storeSettings;
   private final Replayer replayer;
   private final RecordStore store;
   private final VerdictHistory history = new VerdictHistory(MAX_HISTORY_BYTES);
@@ -24,6 +30,9 @@ final class ShardState implements AutoCloseable {
   /** The store's tasks write this one. */
   private final long[] recordDigests;
 
+  /** Not null while the records are being loaded from the reader's files. */
+  private @Nullable PartialStore partialStore;
+
   private volatile boolean isCorrupt;
   private long appliedOffset;
   private long firstReadableOffset = Long.MAX_VALUE;
@@ -32,6 +41,7 @@ final class ShardState implements AutoCloseable {
   /** Creates an empty state, which is unreadable until {@link #finishRestore}. */
   ShardState(ReaderSettings settings, BucketRange buckets, Replayer replayer, Worker worker) {
     this.buckets = buckets;
+    this.storeSettings = settings.store();
     this.replayer = replayer;
     this.store = new RecordStore(settings.store(), worker);
     this.verdictDigests = new long[settings.digestHistorySize()];
@@ -50,6 +60,42 @@ final class ShardState implements AutoCloseable {
     store.discardSnapshotsBelow(Position.getSnapshotAt(readableOffset));
     history.setFirstReplayedOffset(restoredOffset + 1);
     recordAppliedOffset(restoredOffset);
+  }
+
+  /** Makes every partition of this empty state wait for its records from the reader's files. */
+  PartialStore startLoading() {
+    partialStore = new PartialStore(store, storeSettings, buckets);
+    return partialStore;
+  }
+
+  /** As {@link #finishRestore}, once the tables and verdicts of {@code savepoint} are imported. */
+  void resumeAtSavepoint(Savepoint savepoint) {
+    finishRestore(savepoint.offset(), savepoint.offset());
+    history.setFirstReplayedOffset(savepoint.firstVerdictOffset());
+    history.discardBelow(savepoint.firstClusterOffset());
+  }
+
+  /**
+   * Ends a complete load, and derives the record digests of the offsets that were replayed in it.
+   */
+  void finishLoading() {
+    try (PartialStore loaded = Objects.requireNonNull(partialStore)) {
+      partialStore = null;
+      long digest = store.getDigest();
+      for (long offset = appliedOffset; hasDigests(offset); offset--) {
+        recordDigests[(int) (offset % recordDigests.length)] = digest;
+        digest -= loaded.getDigestChange(offset);
+      }
+    }
+  }
+
+  /** Returns false while only the {@linkplain #isResident resident} partitions may be read. */
+  boolean isLoaded() {
+    return partialStore == null;
+  }
+
+  boolean isResident(long partitionHash) {
+    return partialStore == null || partialStore.isResident(partitionHash);
   }
 
   Replayer getReplayer() {
@@ -99,10 +145,12 @@ final class ShardState implements AutoCloseable {
     return Math.min(firstServedSnapshot, getAppliedSnapshot());
   }
 
-  void applyBatch(long offset, byte[] entry) {
+  /** {@code copySink} also receives the committed mutations. */
+  void applyBatch(long offset, byte[] entry, @Nullable MutationSink copySink) {
     checkNextOffset(offset);
     boolean wasFenced = replayer.isFenced();
-    replayer.applyBatch(offset, entry, store);
+    MutationSink sink = partialStore == null ? store : partialStore;
+    replayer.applyBatch(offset, entry, copySink == null ? sink : new CopyingSink(sink, copySink));
     EntryVerdicts verdicts = replayer.collectVerdicts();
     if (verdicts != null) {
       history.addVerdicts(verdicts);
@@ -132,9 +180,7 @@ final class ShardState implements AutoCloseable {
 
   /** Returns null if {@code offset} is not among the recently applied, readable offsets. */
   @Nullable StateDigests findDigests(long offset) {
-    if (offset < firstReadableOffset
-        || offset > appliedOffset
-        || offset <= appliedOffset - verdictDigests.length) {
+    if (!isLoaded() || !hasDigests(offset)) {
       return null;
     }
     store.flushWrites();
@@ -144,7 +190,16 @@ final class ShardState implements AutoCloseable {
 
   @Override
   public void close() {
+    if (partialStore != null) {
+      partialStore.close();
+    }
     store.close();
+  }
+
+  private boolean hasDigests(long offset) {
+    return offset >= firstReadableOffset
+        && offset <= appliedOffset
+        && offset > appliedOffset - verdictDigests.length;
   }
 
   private void checkNextOffset(long offset) {

@@ -1,12 +1,16 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.protocol.transaction.EntryVerdicts;
+import io.sealstore.transaction.file.VerdictPage;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * batch of plain commits takes no memory.
  */
 final class VerdictHistory {
+  private static final int PAGE_ENTRY_COUNT = 256;
+
   private record StoredVerdicts(EntryVerdicts verdicts, int checksum) {}
 
   private final long maxBytes;
@@ -60,6 +66,25 @@ final class VerdictHistory {
     }
   }
 
+  /** Returns the history from {@code fromOffset} on, in pages of a bounded size. */
+  List<VerdictPage> exportPages(long fromOffset) {
+    List<VerdictPage> pages = new ArrayList<>();
+    long[] bulk = bulkOffsets.tailSet(fromOffset).stream().mapToLong(Long::longValue).toArray();
+    if (bulk.length > 0) {
+      pages.add(new VerdictPage(List.of(), bulk));
+    }
+    verdictsByOffset.tailMap(fromOffset).values().stream()
+        .map(VerdictHistory::verifyVerdicts)
+        .gather(Gatherers.windowFixed(PAGE_ENTRY_COUNT))
+        .forEach(verdicts -> pages.add(new VerdictPage(verdicts, new long[0])));
+    return pages;
+  }
+
+  void importPage(VerdictPage page) {
+    page.verdicts().forEach(this::addVerdicts);
+    Arrays.stream(page.bulkOffsets()).forEach(bulkOffsets::add);
+  }
+
   void addBulkOffset(long offset) {
     bulkOffsets.add(offset);
   }
@@ -79,11 +104,13 @@ final class VerdictHistory {
   /** Returns null if {@code offset}, which must be known, holds nothing but plain commits. */
   @Nullable EntryVerdicts findVerdicts(long offset) {
     StoredVerdicts stored = verdictsByOffset.get(offset);
-    if (stored == null) {
-      return null;
-    }
+    return stored == null ? null : verifyVerdicts(stored);
+  }
+
+  private static EntryVerdicts verifyVerdicts(StoredVerdicts stored) {
     if (stored.checksum() != computeChecksum(stored.verdicts())) {
-      throw new IllegalStateException("the verdicts of offset=" + offset + " changed in memory");
+      throw new IllegalStateException(
+          "the verdicts of offset=" + stored.verdicts().offset() + " changed in memory");
     }
     return stored.verdicts();
   }

@@ -9,8 +9,8 @@ abstract class Generation {
   /** The highest position of any row, or 0. */
   long highestPosition;
 
-  /** Whether a snapshot may still export these rows. */
-  boolean isShared;
+  /** The snapshots that may still export these rows. */
+  int snapshotCount;
 
   abstract boolean isFull();
 

@@ -84,10 +84,17 @@ final class Generations<G extends Generation> {
   List<Generation> takeSnapshot() {
     List<Generation> oldestFirst = new ArrayList<>();
     for (G generation : newestFirst.reversed()) {
-      generation.isShared = true;
+      generation.snapshotCount++;
       oldestFirst.add(generation.equals(newest) ? generation.takeSnapshot() : generation);
     }
     return oldestFirst;
+  }
+
+  /** Ends the snapshot that was taken at {@code snapshotAddedCount}, so its rows can be reused. */
+  void releaseSnapshot(long snapshotAddedCount) {
+    newestFirst.stream()
+        .skip(addedCount - snapshotAddedCount)
+        .forEach(generation -> generation.snapshotCount--);
   }
 
   long getExportBytes() {
@@ -102,7 +109,7 @@ final class Generations<G extends Generation> {
   private G evictOldest() {
     G oldest = newestFirst.removeLast();
     raiseEvictedPosition(oldest.highestPosition);
-    if (oldest.isShared) {
+    if (oldest.snapshotCount > 0) {
       return factory.get();
     }
     oldest.clearRows();

@@ -59,6 +59,7 @@ public final class ReplaySnapshot {
   private final Queue<PendingRecord> records = new ArrayDeque<>();
   private final Queue<CounterSegment.Snapshot> counterSegments;
   private Iterator<Map.Entry<Key, Long>> counters = List.<Map.Entry<Key, Long>>of().iterator();
+  private final long[] addedCounts;
   private int rowCursor;
 
   ReplaySnapshot(
@@ -69,6 +70,7 @@ public final class ReplaySnapshot {
       List<Generations<?>> tables,
       CounterTable counterTable,
       TimeTable timeTable) {
+    this.addedCounts = tables.stream().mapToLong(Generations::getAddedCount).toArray();
     long[] evictedPositions = new long[tables.size()];
     for (int index = 0; index < tables.size(); index++) {
       evictedPositions[index] = tables.get(index).getEvictedPosition();
@@ -84,6 +86,12 @@ public final class ReplaySnapshot {
     }
     timeTable.exportPins().forEach(row -> records.add(new PendingRecord(PIN_PART, row)));
     this.counterSegments = counterTable.takeSnapshot();
+  }
+
+  void releaseTables(List<Generations<?>> tables) {
+    for (int index = 0; index < tables.size(); index++) {
+      tables.get(index).releaseSnapshot(addedCounts[index]);
+    }
   }
 
   public boolean hasNextPart() {

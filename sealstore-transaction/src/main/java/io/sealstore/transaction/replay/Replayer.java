@@ -253,6 +253,11 @@ public final class Replayer {
     return new ReplaySnapshot(format, batchOffset, logBytes, digest, listTables(), counters, times);
   }
 
+  /** Lets the tables reuse the memory of {@code snapshot}, whose export has ended. */
+  public void releaseSnapshot(ReplaySnapshot snapshot) {
+    snapshot.releaseTables(listTables());
+  }
+
   /** Loads the next part of a snapshot. A new replayer must load all parts before any batch. */
   public void importPart(ByteBuffer part) {
     ReplaySnapshot.Summary summary = ReplaySnapshot.importPart(part, listTables(), counters, times);

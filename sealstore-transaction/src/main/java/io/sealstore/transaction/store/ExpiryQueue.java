@@ -61,7 +61,10 @@ final class ExpiryQueue {
     recordCount -= oldMillis != Mutation.NO_EXPIRY ? 1 : 0;
     if (newMillis != Mutation.NO_EXPIRY) {
       recordCount++;
-      addElement(Math.max(newMillis, time.millis()), key, version);
+      // A record that is loaded after a reset of log time may have expired before it.
+      boolean isDue =
+          newMillis <= time.millis() || time.isEndedByReset(version, newMillis, key::copyKey);
+      addElement(isDue ? time.millis() : newMillis, key, version);
       removeStaleElements(EXAMINED_COUNT_PER_INSERTION);
     }
   }

@@ -12,9 +12,11 @@ import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.WriteBatch.Kind;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +170,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     writer.skipWritesThrough(buckets, snapshot);
   }
 
+  /** Lets the next write have any position, for a caller that keeps each partition's order. */
+  void allowEarlierPosition() {
+    lastPosition = 1;
+  }
+
   /** Returns once all writes, tasks and queries have run. */
   public void flushWrites() {
     if (!operations.isInOperation()) {
@@ -305,6 +312,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return openCursor(buckets, /* includesExpired= */ false);
   }
 
+  /** As {@link #openCursor}, but with the records that await their purge. */
+  public RecordCursor openCopyCursor(BucketRange buckets) {
+    return openCursor(buckets, /* includesExpired= */ true);
+  }
+
   private RecordCursor openCursor(BucketRange buckets, boolean includesExpired) {
     return new RecordCursor(
         this, buckets, LATEST_SNAPSHOT, null, includesExpired, KeySlice.NO_BYTES);
@@ -315,13 +327,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * only the latest can match the digest.
    */
   public VerifyingCursor openVerifyingCursor(BucketRange buckets) {
-    flushWrites();
-    long digest = 0;
-    for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
-      digest += totals.getBucketDigest(bucket);
-    }
-    var cursor =
-        new VerifyingCursor(openCursor(buckets, /* includesExpired= */ true), buckets, digest);
+    long digest = Arrays.stream(listBucketDigests(buckets)).sum();
+    var cursor = new VerifyingCursor(openCopyCursor(buckets), buckets, digest);
     totals.addCursor(cursor);
     return cursor;
   }
@@ -391,6 +398,14 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   public long getDigest() {
     flushWrites();
     return totals.getDigest();
+  }
+
+  /** As {@link #getDigest}, for each of {@code buckets}. */
+  public long[] listBucketDigests(BucketRange buckets) {
+    flushWrites();
+    return IntStream.range(buckets.from(), buckets.to())
+        .mapToLong(totals::getBucketDigest)
+        .toArray();
   }
 
   /** Returns the number of stored records. */

@@ -187,7 +187,7 @@ final class UndoLog {
       startJump(copy, height, position);
     }
     segment.versionsEnd += versionBytes;
-    segment.lastPosition = position;
+    segment.lastPosition = Math.max(segment.lastPosition, position); // A deferred write is older.
     return newestIndex << offsetBits | offset >>> ALIGNMENT_BITS;
   }
 

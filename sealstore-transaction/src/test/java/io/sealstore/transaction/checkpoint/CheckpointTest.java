@@ -12,6 +12,7 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.RandomRecords;
@@ -46,6 +47,7 @@ class CheckpointTest {
               10_000,
               MILLISECONDS.toNanos(300),
               MILLISECONDS.toNanos(100)),
+          ShardFileSettings.DEFAULT,
           1 << 20,
           1 << 20,
           MILLISECONDS.toNanos(500),

@@ -18,6 +18,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.FailedDisk;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.reader.Reader;
@@ -75,7 +76,7 @@ final class ReaderCluster implements AutoCloseable {
 
   void startReader(String nodeId) {
     var context = NodeContext.create(network.startNode(nodeId), topology);
-    readersById.put(nodeId, new Reader(context, settings));
+    readersById.put(nodeId, new Reader(context, new FailedDisk(context.environment()), settings));
     context.layouts().adoptLayout(log.getLayout());
   }
 

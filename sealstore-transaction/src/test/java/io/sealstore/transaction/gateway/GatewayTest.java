@@ -405,7 +405,8 @@ class GatewayTest {
     reader.addMessageHandler(
         PollReader.class,
         (sender, _) ->
-            sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, 0, Long.MAX_VALUE)));
+            sender.send(
+                new ReaderProgress(SNAPSHOT, true, false, buckets, 0, Long.MAX_VALUE, false)));
     reader.addMessageHandler(
         ShardCompare.class,
         (sender, compare) ->

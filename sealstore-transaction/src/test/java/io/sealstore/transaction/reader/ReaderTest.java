@@ -204,7 +204,8 @@ class ReaderTest extends ReaderFixture {
                 false,
                 BucketRange.ofShard(0, 2),
                 /* logTimeMillis= */ 0,
-                /* dueMillis= */ Long.MAX_VALUE));
+                /* dueMillis= */ Long.MAX_VALUE,
+                /* isLoading= */ false));
   }
 
   @Test

@@ -220,6 +220,7 @@ public final class ReaderPool {
       reader.hasNewReport = true;
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
+      reader.isLoading = progress.isLoading();
       reader.dueMillis = progress.dueMillis();
       reader.dueSnapshot = progress.snapshot();
       if (progress.isServing() && progress.snapshot() >= logTimeSnapshot) {

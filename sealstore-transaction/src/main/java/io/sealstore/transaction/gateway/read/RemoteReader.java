@@ -13,6 +13,7 @@ public final class RemoteReader {
   enum Health {
     CURRENT,
     LAGGING,
+    LOADING,
     FAR_BEHIND,
     SILENT,
     DOWN
@@ -43,6 +44,7 @@ public final class RemoteReader {
   boolean needsPoll = true;
   public boolean isServing;
   boolean isMemoryFull;
+  boolean isLoading;
   boolean sendsVerdicts;
   boolean hasNewReport;
   int unansweredPollCount;
@@ -65,10 +67,13 @@ public final class RemoteReader {
     if (unansweredPollCount > MAX_UNANSWERED_POLLS) {
       return Health.SILENT;
     }
-    if (lagPollCount < MIN_LAG_POLLS) {
-      return Health.CURRENT;
+    if (lagPollCount >= SnapshotHistory.MAX_LAG_POLLS) {
+      return Health.FAR_BEHIND;
     }
-    return lagPollCount < SnapshotHistory.MAX_LAG_POLLS ? Health.LAGGING : Health.FAR_BEHIND;
+    if (isLoading) {
+      return Health.LOADING;
+    }
+    return lagPollCount < MIN_LAG_POLLS ? Health.CURRENT : Health.LAGGING;
   }
 
   /** Returns whether this reader serves and answers polls. */

@@ -204,7 +204,8 @@ class ReaderCallsTest {
           PollReader.class,
           (sender, _) ->
               sender.send(
-                  new ReaderProgress(getSnapshot(), isServing, false, buckets, 0, Long.MAX_VALUE)));
+                  new ReaderProgress(
+                      getSnapshot(), isServing, false, buckets, 0, Long.MAX_VALUE, false)));
       environment.addMessageHandler(
           ShardCompare.class,
           (sender, compare) ->

@@ -1,0 +1,113 @@
+package io.sealstore.transaction.file;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.Bytes;
+import io.sealstore.protocol.KeyHashes;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.StoredValues;
+import io.sealstore.transaction.format.MutationSink;
+import java.util.Arrays;
+
+/**
+ * A reusable view of a record or tombstone in an array. Buffers and runs have the same encoding, so
+ * a sort or merge copies whole records.
+ *
+ * <pre>
+ * record = i64 version, i32 sizeField, u16 keySize, key, body
+ * </pre>
+ *
+ * The size field and the body are those of {@link StoredValues}.
+ */
+final class RecordSlice {
+  private static final int SIZE_FIELD = 8;
+  private static final int KEY_SIZE = 12;
+  private static final int KEY = 14;
+
+  private byte[] bytes = {};
+  private int offset;
+
+  /** Appends a mutation, which has the parameters of {@link MutationSink#applyMutation}. */
+  static void encodeRecord(
+      ByteArray output,
+      long version,
+      byte[] source,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize,
+      long expiryMillis) {
+    int prefixSize = Key.readPrefixSize(source, prefixOffset);
+    int sizeField =
+        valueSize < 0 ? MutationSink.DELETE : StoredValues.encodeSizeField(valueSize, expiryMillis);
+    output.addLong(version);
+    output.addInt(sizeField);
+    Bytes.putUnsignedShort(
+        output.reserveBytes(Character.BYTES), output.size, (char) (prefixSize + sortKeySize));
+    output.size += Character.BYTES;
+    output.addBytes(source, prefixOffset, prefixSize);
+    output.addBytes(source, sortKeyOffset, sortKeySize);
+    if (valueSize >= 0) {
+      output.addBytes(source, valueOffset, valueSize);
+      if (expiryMillis != Mutation.NO_EXPIRY) {
+        output.addLong(expiryMillis);
+      }
+    }
+  }
+
+  RecordSlice wrapRecord(byte[] source, int recordOffset) {
+    bytes = source;
+    offset = recordOffset;
+    return this;
+  }
+
+  int getSizeBytes() {
+    return KEY + getKeySize() + StoredValues.getBodySize(getSizeField());
+  }
+
+  boolean isTombstone() {
+    return getSizeField() < 0;
+  }
+
+  long computePartitionHash() {
+    return KeyHashes.hashPartition(bytes, offset + KEY, Key.readPrefixSize(bytes, offset + KEY));
+  }
+
+  /** Orders the keys that have one partition hash. */
+  int compareKey(RecordSlice other) {
+    return Arrays.compareUnsigned(
+        bytes,
+        offset + KEY,
+        offset + KEY + getKeySize(),
+        other.bytes,
+        other.offset + KEY,
+        other.offset + KEY + other.getKeySize());
+  }
+
+  void copyTo(ByteArray output) {
+    output.addBytes(bytes, offset, getSizeBytes());
+  }
+
+  /** Passes the record to {@code sink}, with its version as the position. */
+  void emitRecord(MutationSink sink) {
+    int prefixSize = Key.readPrefixSize(bytes, offset + KEY);
+    int valueOffset = offset + KEY + getKeySize();
+    sink.applyMutation(
+        Bytes.getLong(bytes, offset),
+        bytes,
+        offset + KEY,
+        offset + KEY + prefixSize,
+        getKeySize() - prefixSize,
+        valueOffset,
+        StoredValues.getValueSize(getSizeField()),
+        StoredValues.readExpiryMillis(bytes, valueOffset, getSizeField()));
+  }
+
+  private int getSizeField() {
+    return Bytes.getInt(bytes, offset + SIZE_FIELD);
+  }
+
+  private int getKeySize() {
+    return Bytes.getUnsignedShort(bytes, offset + KEY_SIZE);
+  }
+}

@@ -1,0 +1,12 @@
+package io.sealstore.transaction.file;
+
+import io.sealstore.protocol.transaction.EntryVerdicts;
+import java.util.List;
+
+/**
+ * A part of a reader's history of verdicts. Without it, a change feed could not continue across a
+ * restart of all readers.
+ *
+ * @param bulkOffsets those of parts and of checkpoint chunks
+ */
+public record VerdictPage(List<EntryVerdicts> verdicts, long[] bulkOffsets) {}

@@ -1,0 +1,197 @@
+package io.sealstore.transaction.store;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.LogTime;
+import io.sealstore.transaction.format.MutationSink;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Fills a {@link RecordStore} with the records of a savepoint, while replay continues after it.
+ *
+ * <p>A partition becomes <i>resident</i> when all of its records have arrived. Until then its
+ * mutations are deferred, and then they are applied at their own positions. So a resident partition
+ * has exactly the versions of a store that was never restarted, and reads of it need no special
+ * case. No read may touch another one. Partitions with one hash count as one.
+ */
+public final class PartialStore implements MutationSink, AutoCloseable {
+  private final RecordStore store;
+  private final BucketRange buckets;
+  private final DeferredWrites deferredWrites;
+  private final KeySlice key = new KeySlice();
+
+  /** The resident partitions of the buckets from {@link #nextBucket} on, and some earlier ones. */
+  private final LongHashSet residentHashes = new LongHashSet();
+
+  /** What the mutations of each offset have added to the digest. The store's tasks write it. */
+  private final Long2LongHashMap digestChanges = new Long2LongHashMap(/* missingValue= */ 0);
+
+  private int nextBucket;
+
+  /** The offset of the last write to the store, or 0 for a loaded record. */
+  private long writeOffset;
+
+  /** The digest at the last change of {@link #writeOffset}. Only the store's tasks use it. */
+  private long previousDigest;
+
+  /** {@code store} must be empty. */
+  public PartialStore(RecordStore store, StoreSettings settings, BucketRange buckets) {
+    this.store = store;
+    this.buckets = buckets;
+    this.deferredWrites = new DeferredWrites(settings);
+    this.nextBucket = buckets.from();
+  }
+
+  public boolean isResident(long partitionHash) {
+    return BucketRange.getBucket(partitionHash) < nextBucket
+        || residentHashes.contains(partitionHash);
+  }
+
+  /** Returns whether every partition is resident. */
+  public boolean isComplete() {
+    return nextBucket == buckets.to();
+  }
+
+  public long getDeferredBytes() {
+    return deferredWrites.getSizeBytes();
+  }
+
+  @Override
+  public void applyMutation(
+      long position,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize,
+      long expiryMillis) {
+    key.wrapPrefix(bytes, prefixOffset);
+    if (isResident(key.partitionHash)) {
+      applyWrite(
+          position,
+          bytes,
+          prefixOffset,
+          sortKeyOffset,
+          sortKeySize,
+          valueOffset,
+          valueSize,
+          expiryMillis);
+    } else {
+      deferredWrites.addWrite(
+          position,
+          key.setSortKey(sortKeyOffset, sortKeySize),
+          valueOffset,
+          valueSize,
+          expiryMillis);
+    }
+  }
+
+  @Override
+  public void setLogTime(long position, LogTime time) {
+    store.setLogTime(position, time);
+  }
+
+  /**
+   * Stores a record of the savepoint, which may arrive twice. The parameters are those of {@link
+   * #applyMutation}.
+   */
+  public void loadRecord(
+      long version,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize,
+      long expiryMillis) {
+    key.wrapPrefix(bytes, prefixOffset);
+    if (!isResident(key.partitionHash)) {
+      switchOffset(0);
+      store.restoreRecord(
+          bytes,
+          prefixOffset,
+          sortKeyOffset,
+          sortKeySize,
+          valueOffset,
+          valueSize,
+          version,
+          expiryMillis);
+    }
+  }
+
+  /** Declares that all records of a partition have been loaded. */
+  public void finishPartition(long partitionHash) {
+    residentHashes.add(partitionHash);
+    deferredWrites.removeWrites(
+        BucketRange.getBucket(partitionHash), hash -> hash == partitionHash, this::applyWrite);
+  }
+
+  /** Declares that all records of the buckets below {@code endBucket} have been loaded. */
+  public void finishBuckets(int endBucket) {
+    for (; nextBucket < endBucket; nextBucket++) {
+      deferredWrites.removeWrites(nextBucket, _ -> true, this::applyWrite);
+    }
+  }
+
+  /** Returns what the mutations of {@code offset} add to the digest. The store must be complete. */
+  public long getDigestChange(long offset) {
+    switchOffset(0);
+    store.flushWrites();
+    return digestChanges.get(offset);
+  }
+
+  /** Returns the digest that the complete store would have without any mutation. */
+  public long computeLoadedDigest() {
+    switchOffset(0);
+    return store.getDigest() - digestChanges.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Frees the deferred mutations, but not the store. */
+  @Override
+  public void close() {
+    deferredWrites.close();
+  }
+
+  private void applyWrite(
+      long position,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize,
+      long expiryMillis) {
+    switchOffset(Position.getOffset(position));
+    store.allowEarlierPosition();
+    store.applyMutation(
+        position,
+        bytes,
+        prefixOffset,
+        sortKeyOffset,
+        sortKeySize,
+        valueOffset,
+        valueSize,
+        expiryMillis);
+  }
+
+  private void switchOffset(long offset) {
+    if (offset != writeOffset) {
+      long endedOffset = writeOffset;
+      writeOffset = offset;
+      store.submitTask(() -> recordDigestChange(endedOffset));
+    }
+  }
+
+  private void recordDigestChange(long offset) {
+    long digest = store.getDigest();
+    if (offset != 0) {
+      long change = digestChanges.remove(offset) + digest - previousDigest;
+      if (change != digestChanges.missingValue()) {
+        digestChanges.put(offset, change);
+      }
+    }
+    previousDigest = digest;
+  }
+}
