@@ -160,7 +160,7 @@ class ErasureScenarioTest {
         .holdMessages(sent ->
             sent.receiverId().equals(spareId)
                 && sent.message() instanceof StoredEntries page
-                && (pageCount.get() > 0 || isValueTrimmed
+                && ((pageCount.get() > 0 || isValueTrimmed)
                     ? !page.entries().isEmpty()
                     : hasValue(page))
                 && pageCount.incrementAndGet() > 1);

@@ -44,6 +44,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No overdue hold is returned or sold, although its shard's readers or the snapshot are behind. */
+@SuppressWarnings("JUnitMethodInvoked") // Some tests repeat another with delayed ticks.
 class ReaderCatchUpScenarioTest {
   private static final Key HOLD = findKey("hold", /* shardIndex= */ 0);
   private static final Key TICKET = findKey("ticket", /* shardIndex= */ 1);

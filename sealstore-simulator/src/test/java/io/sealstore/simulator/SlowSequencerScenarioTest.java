@@ -88,7 +88,7 @@ class SlowSequencerScenarioTest {
     }
     cluster.getNetwork().setSiteRoundTrip(Duration.ofMillis(20));
 
-    cluster.runFor(Duration.ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     assertThat(cluster.getLayout().epoch()).isEqualTo(1);
   }
