@@ -30,4 +30,9 @@ What failed: the round trip of a distant gateway was recorded only if its reply 
 
 - **Weights.** The review proposed one outlier threshold. But at 75% load on three gateways, one that keeps a third of its CPU must keep a part of its clients: the other two can carry only 67%.
 - **The gradual return,** which removed about 8,000 refusals per restart of a gateway.
-- **A slow upload still looks like silence,** and is restarted until the doubled timeout covers it. That needs the gateway to acknowledge bytes.
+
+## Slow uploads
+
+A ping waits behind an upload, so the upload looks like silence. The client guessed its progress from its own output queue, which omits the kernel's.
+Asking the kernel needs a system call per platform, and a timeout per byte would delay the failover of a large commit by seconds.
+Instead, a node that has been receiving one frame of a client for 100 ms says so, with `UploadProgress`.

@@ -9,3 +9,5 @@
 So the ping times out behind the upload, and each failover restarts the upload. `LivenessTest` missed this, because its scripted peer reports a count that falls steadily.
 
 **Test.** `TlsSocketTest.reportsQueuedBytesOfPartlyReceivedFrame` is expected to fail. It shows the wrong count on a real socket, but not the failover, which would depend on real time.
+
+**Ended** by the gateway's [report of the progress](../../decisions/racing-connections.md).

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sealstore.protocol.message.ClientMessage.UploadProgress;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.EOFException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ final class FrameReader extends ChannelInboundHandlerAdapter
 
   /** The start of a frame. It grows with the bytes received, not with the size that they claim. */
   private @Nullable ByteBuf partialFrame;
+
+  /** When the partial frame began, or its progress was last reported. */
+  private long progressNanos;
 
   FrameReader(SocketPeer peer, Channel channel) {
     this.peer = peer;
@@ -94,6 +99,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter
     int previousBytes = getBufferBytes();
     if (partialFrame == null) {
       partialFrame = Sockets.ALLOCATOR.directBuffer(2 * input.readableBytes());
+      progressNanos = System.nanoTime();
     }
     partialFrame.writeBytes(
         input, Math.min(input.readableBytes(), Frames.getMissingBytes(partialFrame)));
@@ -106,7 +112,17 @@ final class FrameReader extends ChannelInboundHandlerAdapter
         frame.release();
       }
     } else {
+      reportProgress();
       peer.recordBufferGrowth(getBufferBytes() - previousBytes);
+    }
+  }
+
+  private void reportProgress() {
+    if (peer instanceof InboundPeer
+        && peer.isClientConnection()
+        && System.nanoTime() - progressNanos >= Timing.RETRY_INTERVAL_NANOS) {
+      progressNanos = System.nanoTime();
+      peer.send(new UploadProgress(0));
     }
   }
 }

@@ -285,13 +285,17 @@ class PlainSocketTest {
   }
 
   static ByteBuf createPreamble() {
+    return createPreamble("client");
+  }
+
+  static ByteBuf createPreamble(String nodeId) {
     return Unpooled.buffer()
         .writeBytes("SEAL".getBytes(UTF_8))
         .writeIntLE(VersionRange.SUPPORTED.highest())
         .writeIntLE(VersionRange.SUPPORTED.lowest())
         .writeShortLE(CLUSTER_ID.length())
-        .writeShortLE("client".length())
-        .writeBytes((CLUSTER_ID + "client").getBytes(UTF_8));
+        .writeShortLE(nodeId.length())
+        .writeBytes((CLUSTER_ID + nodeId).getBytes(UTF_8));
   }
 
   static ByteBuf createFrame(Message message) {

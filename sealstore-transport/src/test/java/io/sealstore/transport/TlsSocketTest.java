@@ -17,9 +17,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.Epoll;
 import io.netty.pkitesting.X509Bundle;
+import io.sealstore.protocol.message.ClientMessage.UploadProgress;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.HostFixture.RecordingHost;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
@@ -48,7 +50,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives an established TLS connection with the JDK's blocking client. */
 @ParameterizedClass
@@ -60,6 +61,8 @@ class TlsSocketTest {
 
   private final HostFixture fixture = new HostFixture();
   private RecordingHost server;
+  private InetSocketAddress address;
+  private SSLContext context;
   private Socket tcpSocket;
   private SSLSocket socket;
   private final CompletableFuture<Peer> client = new CompletableFuture<>();
@@ -92,20 +95,24 @@ class TlsSocketTest {
         });
     environment.addMessageHandler(
         Filled.class, (sender, request) -> sender.send(createWrite(1, 100_000)));
-    InetSocketAddress address = server.host.listen(ANY_PORT);
+    address = server.host.listen(ANY_PORT);
 
-    var context = SSLContext.getInstance("TLSv1.3");
+    context = SSLContext.getInstance("TLSv1.3");
     context.init(
         bundle.toKeyManagerFactory().getKeyManagers(),
         new TrustManager[] {authority.toTrustManager()},
         null);
+    connectSocket("client");
+  }
+
+  private void connectSocket(String nodeId) throws IOException {
     tcpSocket = createSplittingSocket();
     tcpSocket.setReceiveBufferSize(64 << 10);
     tcpSocket.setTcpNoDelay(true);
     tcpSocket.setSoTimeout(TIMEOUT_SECONDS * 1000);
     tcpSocket.connect(address);
     socket = (SSLSocket) context.getSocketFactory().createSocket(tcpSocket, SERVER_ID, 0, true);
-    sendBytes(createPreamble());
+    sendBytes(createPreamble(nodeId));
     socket.getInputStream().skipNBytes(createPreamble().readableBytes());
     // The first echo still passes through the channel's pipeline.
     assertEcho(createWrite(0, 0));
@@ -255,25 +262,18 @@ class TlsSocketTest {
   }
 
   @Test
-  @ExpectedToFail(value = "java-upload-progress-undetected", withExceptions = AssertionError.class)
-  void reportsQueuedBytesOfPartlyReceivedFrame() throws Exception {
-    assumeTrue(Epoll.isAvailable());
-    Peer peer = client.join();
-    int entryBytes = 1 << 20;
-    int stepBytes = 16 << 10;
-    server.host.execute(() -> peer.send(createWrite(1, entryBytes)));
+  void reportsProgressOfSlowUploadBeforeItsEnd() throws Exception {
+    socket.close();
+    connectSocket(NetworkHost.CLIENT_NODE_ID);
+    ByteBuf frame = createFrame(createWrite(1, 100_000));
 
-    long maxErrorBytes = 0;
-    for (int readBytes = stepBytes; readBytes <= entryBytes; readBytes += stepBytes) {
-      socket.getInputStream().skipNBytes(stepBytes);
-      long queuedBytes =
-          CompletableFuture.supplyAsync(peer::getQueuedBytes, server.host)
-              .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      maxErrorBytes = Math.max(maxErrorBytes, Math.abs(queuedBytes - (entryBytes - readBytes)));
+    while (socket.getInputStream().available() + tcpSocket.getInputStream().available() == 0) {
+      sendBytes(frame.readSlice(100));
+      TimeUnit.NANOSECONDS.sleep(Timing.RETRY_INTERVAL_NANOS);
     }
 
-    // The receiver buffers up to 128 KiB in its kernel, and one TLS record.
-    assertThat(maxErrorBytes).isLessThanOrEqualTo(160 << 10);
+    assertReceived(createFrame(new UploadProgress(0)));
+    assertThat(server.writes).isEmpty();
   }
 
   private Socket createSplittingSocket() {

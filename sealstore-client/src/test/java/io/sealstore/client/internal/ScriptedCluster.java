@@ -67,7 +67,7 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
 
     @Override
     public long getQueuedBytes() {
-      return queuedBytes;
+      return 0;
     }
 
     @Override
@@ -87,7 +87,6 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   public final AsyncSealstoreClient client = core.createClient(channel);
   private GatewayPeer lastPeer = new GatewayPeer("none");
   private long nowNanos;
-  public long queuedBytes;
   public long partialFrameBytes;
 
   /** The peers that the client has created and not disconnected. */

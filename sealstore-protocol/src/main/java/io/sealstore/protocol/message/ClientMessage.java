@@ -313,6 +313,13 @@ public sealed interface ClientMessage extends Message {
   record Pong(long requestId, List<GatewayWeight> weights) implements ClientMessage {}
 
   /**
+   * A frame from the client is arriving, but slowly. Its pings wait behind that frame, so this
+   * shows instead that the gateway runs. It answers no request.
+   */
+  @WireId(35)
+  record UploadProgress(long requestId) implements ClientMessage {}
+
+  /**
    * Reads the next records of {@code table} in {@code shard}. Each request renews the retention of
    * its snapshot on the reader that serves it.
    *

@@ -68,6 +68,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   private int timedOutRaceCount;
 
   private long reconnectNanos;
+  private long lastTransferTickNanos;
 
   /** Until then no request that is refused as unavailable is resent, unless one is served. */
   private long nextResendNanos = Long.MIN_VALUE;
@@ -185,7 +186,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
 
   /** Returns when a large message last advanced, behind which a request or its reply may wait. */
   public long getLastTransferTickNanos() {
-    return silence.getLastTransferNanos();
+    return lastTransferTickNanos;
   }
 
   /**
@@ -224,9 +225,8 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     if (peer == null) {
       return 0;
     }
-    if (silence.detectTransfer(
-        tickNanos, registry.host.getPartialFrameBytes(peer), peer.getQueuedBytes())) {
-      recordActivity(tickNanos);
+    if (silence.detectDownload(registry.host.getPartialFrameBytes(peer))) {
+      recordTransfer(tickNanos);
     }
     long idleNanos = silence.computeTimeUntilPing(tickNanos, sendTickNanos);
     if (idleNanos == 0 && silence.tryStartPing(tickNanos)) {
@@ -265,6 +265,13 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   }
 
   @Override
+  public void handleUploadProgress(Peer sender) {
+    if (isCurrent(sender)) {
+      recordTransfer(registry.clock.getTickNanos());
+    }
+  }
+
+  @Override
   public void handleDisconnect(Peer closedPeer) {
     if (isCurrent(closedPeer)) {
       lastFailure = registry.host.describeDisconnect(closedPeer);
@@ -284,6 +291,12 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
       selector = new GatewaySelector(registry, assignedIndex, preferredGatewayId);
     }
     return selector;
+  }
+
+  /** A ping or its pong waits behind a large message, so its progress counts as activity. */
+  private void recordTransfer(long tickNanos) {
+    lastTransferTickNanos = tickNanos;
+    recordActivity(tickNanos);
   }
 
   private void recordActivity(long tickNanos) {

@@ -2,6 +2,7 @@ package io.sealstore.client.internal.connection;
 
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.message.ClientMessage.UploadProgress;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -21,6 +22,8 @@ public final class GatewayRegistry {
     void handlePong(Peer sender, Pong pong);
 
     void handleOverload(Peer sender, Overload overload);
+
+    void handleUploadProgress(Peer sender);
 
     void handleDisconnect(Peer closedPeer);
   }
@@ -52,6 +55,8 @@ public final class GatewayRegistry {
             metrics.getCounter("client_ping_timeouts", "Pings that got no answer"));
     environment.addMessageHandler(Pong.class, this::handlePong);
     environment.addMessageHandler(Overload.class, this::handleOverload);
+    environment.addMessageHandler(
+        UploadProgress.class, (sender, unused) -> handleUploadProgress(sender));
     environment.addDisconnectHandler(this::handleDisconnect);
   }
 
@@ -112,6 +117,13 @@ public final class GatewayRegistry {
     PeerOwner owner = ownersByPeer.get(sender);
     if (owner != null) {
       owner.handleOverload(sender, overload);
+    }
+  }
+
+  private void handleUploadProgress(Peer sender) {
+    PeerOwner owner = ownersByPeer.get(sender);
+    if (owner != null) {
+      owner.handleUploadProgress(sender);
     }
   }
 

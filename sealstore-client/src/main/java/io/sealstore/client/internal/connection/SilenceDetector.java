@@ -12,20 +12,15 @@ final class SilenceDetector {
   private static final long PING_DELAY_NANOS = MILLISECONDS.toNanos(150);
   private static final Backoff PING_TIMEOUT = Backoff.ofDoublings(MILLISECONDS.toNanos(250), 5);
 
-  /** Less may be the output of one event batch, which a paused gateway's kernel accepts too. */
-  private static final long MIN_BACKLOG_BYTES = 128 << 10;
-
   private static final long NEVER = Long.MAX_VALUE;
 
   private long lastActivityNanos;
-  private long lastTransferNanos;
 
   /** When the oldest request since the last activity was sent. It may have expired since. */
   private long firstUnansweredNanos = NEVER;
 
   private long pingNanos = NEVER;
   private long partialFrameBytes;
-  private long queuedBytes;
 
   /** If gateways that win a race fall silent too, the requests themselves are probably slow. */
   private int silentGatewayCount;
@@ -36,17 +31,12 @@ final class SilenceDetector {
   /** Whether a ping to the current gateway has timed out since its last reply. */
   private boolean hasTimedOut;
 
-  long getLastTransferNanos() {
-    return lastTransferNanos;
-  }
-
   /** The round-trip time stays, because the next gateway is probably as far away. */
   void resetForNewPeer() {
     hasTimedOut = false;
     firstUnansweredNanos = NEVER;
     pingNanos = NEVER;
     partialFrameBytes = 0;
-    queuedBytes = 0;
   }
 
   void backOff() {
@@ -69,19 +59,10 @@ final class SilenceDetector {
     hasTimedOut = false;
   }
 
-  /**
-   * Returns whether a large message has advanced in either direction since the last call. A ping or
-   * its pong waits behind that message, so its progress counts as activity.
-   */
-  boolean detectTransfer(long nowNanos, long newPartialFrameBytes, long newQueuedBytes) {
-    boolean hasProgress =
-        (newPartialFrameBytes > 0 && newPartialFrameBytes != partialFrameBytes)
-            || (queuedBytes >= MIN_BACKLOG_BYTES
-                && newQueuedBytes > 0
-                && newQueuedBytes < queuedBytes);
+  /** Returns whether a large reply has advanced since the last call. */
+  boolean detectDownload(long newPartialFrameBytes) {
+    boolean hasProgress = newPartialFrameBytes > 0 && newPartialFrameBytes != partialFrameBytes;
     partialFrameBytes = newPartialFrameBytes;
-    queuedBytes = newQueuedBytes;
-    lastTransferNanos = hasProgress ? nowNanos : lastTransferNanos;
     return hasProgress;
   }
 

@@ -18,6 +18,8 @@ import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.UploadProgress;
+import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.time.Duration;
 import java.util.List;
@@ -53,13 +55,16 @@ class LivenessTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsGatewayAndSendsNoCopyDuringTransferButLeavesWhenItStops(boolean isReceiving) {
-    cluster.queuedBytes = isReceiving ? 0 : 8 << 20;
     var unused = startRead();
     cluster.receiveRequest(ReadRequest.class);
+    Peer gateway = cluster.getLastPeer();
 
     for (int count = 0; count < 50; count++) {
-      cluster.partialFrameBytes += isReceiving ? 100_000 : 0;
-      cluster.queuedBytes -= isReceiving ? 0 : 100_000;
+      if (isReceiving) {
+        cluster.partialFrameBytes += 100_000;
+      } else {
+        cluster.sendReply(gateway, new UploadProgress(0));
+      }
       cluster.advanceTime(100);
       while (cluster.hasRequests()) {
         cluster.receiveRequest(Ping.class);
