@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One of two shards has no reader that answers. */
@@ -22,6 +23,13 @@ class SilentShardScenarioTest {
       SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 2, 0).withProductionSizes());
 
   private final List<String> silentIds = List.of("reader-0", "reader-2");
+
+  /** A reader that has never answered a gateway counts as dead there. */
+  @BeforeEach
+  void waitUntilGatewaysAreReady() {
+    cluster.waitUntil(() -> !listReadyMetrics().contains(0L), Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofMillis(500));
+  }
 
   @Test
   void commitsOnOtherShardOfSameConnection() {
