@@ -42,5 +42,8 @@ Up to 24 links, it tests the same as before. Beyond that, a cut link is found af
 ## A silent shard
 
 Reads waited 3 s for a shard without an answering reader, and filled their connection's window of 1,024. A killed shard did no harm, because its reads were refused at once and retried outside the window.
-So a reader that has been silent for 1 s now counts as dead. With 400 ms, a pause of 800 ms no longer filled any queue, which is better for the other shards but refuses reads that were about to be answered.
-A window's queue waits 1.5 s, so 1 s refuses nothing. Readiness ignores a stalled shard unless another gateway reaches it.
+So a reader that has been silent for 200 ms now counts as dead while another shard works.
+
+The first version waited 1 s, on the guess that a window's queue waits 1.5 s without refusing. Its scenario passed, but so did the mutant: the readers were paused before the gateways had heard from them.
+With that corrected, 690 of 6,000 transactions of the other shard still failed. If no shard works, the reads keep waiting, because nothing needs their slots.
+Readiness ignores a stalled shard unless another gateway reaches it.

@@ -93,7 +93,7 @@ public final class ReaderCalls {
   public void startCall(
       int shard, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
     RemoteReader reader = readers.findReader(shard);
-    if (reader == null || reader.isLastinglySilent()) {
+    if (reader == null || readers.blocksOtherShards(reader)) {
       onReply.accept(createUnavailableRefusal(readers.getBuckets(shard)));
     } else {
       sendCall(new Call(requestId, message, readers.getBuckets(shard), onReply, reader));
@@ -181,7 +181,7 @@ public final class ReaderCalls {
     for (Call call : List.copyOf(calls.values())) {
       RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
       if (best == null
-          || best.isLastinglySilent()
+          || readers.blocksOtherShards(best)
           || clock.getTickNanos() - call.startNanos > Timing.READ_TIMEOUT_NANOS) {
         finishCall(call.requestId, createUnavailableRefusal(call.buckets));
       } else if (isMoveUseful(call, best)) {

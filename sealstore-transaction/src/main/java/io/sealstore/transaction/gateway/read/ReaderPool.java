@@ -7,6 +7,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
@@ -177,6 +178,16 @@ public final class ReaderPool {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code reader} has stalled while another shard works. Requests that waited for
+   * it would fill the windows of their connections, so it must count as dead.
+   */
+  boolean blocksOtherShards(RemoteReader reader) {
+    return !reader.isResponsive()
+        && reader.unresponsiveTickCount * Timing.TICK_NANOS >= DetectionTiming.STALL_TIMEOUT_NANOS
+        && Arrays.stream(chosenReaders).anyMatch(other -> other != null && other.isResponsive());
   }
 
   int getShardCount() {

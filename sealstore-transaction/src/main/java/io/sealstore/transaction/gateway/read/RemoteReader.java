@@ -2,7 +2,6 @@ package io.sealstore.transaction.gateway.read;
 
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Peer;
-import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Validity;
 
 /**
@@ -79,14 +78,6 @@ public final class RemoteReader {
   /** Returns whether this reader serves and answers polls. */
   boolean isResponsive() {
     return isServing && unansweredPollCount <= MAX_UNANSWERED_POLLS;
-  }
-
-  /**
-   * Returns whether this reader is as useless as a dead one. Requests that waited for it would fill
-   * the windows of their connections, and so block the requests for other shards.
-   */
-  boolean isLastinglySilent() {
-    return !isResponsive() && unresponsiveTickCount * Timing.TICK_NANOS >= Timing.MAX_LAG_NANOS;
   }
 
   /**
