@@ -51,6 +51,17 @@ class ContentionTest(unittest.TestCase):
                 stop_event.set()
             return result, sum(writer.result() for writer in writers)
 
+    def test_fetches_transaction_id_only_after_slow_function(self):
+        gateways = self.client._gateways
+        for max_age_seconds, expected in ((TIMEOUT_SECONDS, ["read", "commit"]), (0, ["read", "transaction-id", "commit"])):
+            with (
+                mock.patch("sealstore._attempt.MAX_ID_AGE_SECONDS", max_age_seconds),
+                mock.patch.object(gateways, "send_once", wraps=gateways.send_once) as send_once,
+            ):
+                self.client.run_transaction(self.increment_value)
+
+            self.assertEqual([call.args[0] for call in send_once.call_args_list], expected)
+
     def test_commits_slow_increment(self):
         _, commit_count = self.run_beside_writers(lambda tx: self.increment_value(tx, FUNCTION_SECONDS))
 
