@@ -21,3 +21,5 @@ test passed. But `refusesPutsAtDiskQuotaUntilItIsRaised` failed with new epochs.
 and fail where it now refuses. So the release would have to precede each group, on the commit path of every cluster. That was not built, and the prototype was dropped.
 
 **Tests.** `SpaceLimitScenarioTest.deletesRecordsThatFillVolumeSharedByContainers`, expected to fail. `deletesRecordsThatFillVolumeSharedByProcesses` is its control.
+
+**Fixed later** by [an allocated reserve](../../decisions/preallocated-capacity.md). The two tests are now `deletesRecordsThatFillSharedVolume`.

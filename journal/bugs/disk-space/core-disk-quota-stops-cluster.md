@@ -62,3 +62,5 @@ resume once it is raised. A quota that left 3 MB did not stop the old build eith
 
 **Tests.** In `SpaceLimitScenarioTest`: `servesReadsAndResumesCommitsAtDiskQuota`, `refusesPutsAtDiskQuotaUntilItIsRaised`, `servesReadsAfterQuotaIsUsedUpByAnotherProgram`,
 `refusesPutsAndServesReadsAfterQuotaIsLoweredUnderLoad` and `changesEpochWithLayoutServersAtDiskQuota`. `servesReadsAfterQuotaFallsFarBelowUsage` is expected to fail.
+
+**Replaced** by [an allocated reserve](../../decisions/preallocated-capacity.md), with which that test passes.

@@ -22,3 +22,6 @@ raised a bound only there. `ReadRetry` reads those files and the dropped entries
 end of a file. It then waits, by the mechanism that an unreadable state file already had.
 
 **Tests.** `TransientReadErrorScenarioTest`, and two cases in `ProgressTest`.
+
+**A regression.** At first any read error made such a start wait, even one of an index file, and a member of a shrunken stripe waited for more confirmations than that stripe had members. A random seed found it.
+Only progress files and unfinished log files now count, and the confirmations are those that a seal needs (`repairsReplicaOfShrunkenStripeAfterRestartOfAllNodes`).

@@ -6,6 +6,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.server.disk.FileSystemShare;
 import io.sealstore.tools.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +35,10 @@ final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig cluster = ClusterConfig.load(config.clusterFile);
-    NodeSettings settings = NodeSettings.createForNode(cluster, nodeId);
+    NodeSettings settings =
+        NodeSettings.createForNode(cluster, nodeId)
+            .withFileSystemShare(
+                FileSystemShare.countStorageNodes(cluster, config.clusterFile, nodeId));
     var warmUp = WarmUp.startWarmUp(cluster, cluster.getNode(nodeId));
     var server =
         new NodeServer(

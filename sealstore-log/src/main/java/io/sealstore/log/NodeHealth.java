@@ -72,6 +72,9 @@ public final class NodeHealth {
   /** Reader: the expected size of its shard's next checkpoint. */
   public long checkpointBytes;
 
+  /** Reader: how far its checkpoints are behind the space of the disks, from 0 to 100. */
+  public int slowdownPercent;
+
   /** Reader: whether it answers reads. */
   public boolean isReaderServing;
 
@@ -146,6 +149,7 @@ public final class NodeHealth {
             appliedOffset,
             logTimeMillis,
             checkpointBytes,
+            slowdownPercent,
             isReaderServing,
             isMemoryFull,
             hasIncompleteRestore,

@@ -2,6 +2,7 @@ package io.sealstore.log;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.OutOfSpaceException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ public final class MemoryDirectory implements Directory {
       writtenBytes += source.remaining();
       if (endPosition > contents.length) {
         if (endPosition - contents.length > getFreeBytes()) {
-          throw new IOException("No space left on device");
+          throw new OutOfSpaceException("No space left on device");
         }
         contents = Arrays.copyOf(contents, endPosition);
       }
@@ -104,7 +105,7 @@ public final class MemoryDirectory implements Directory {
   private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
   public long capacityBytes = 1L << 40;
   public long syncsUntilFailure = Long.MAX_VALUE;
-  public long allocatableBytes = Long.MAX_VALUE;
+
   public long readBytes;
   public long readCount;
 
@@ -154,18 +155,17 @@ public final class MemoryDirectory implements Directory {
   }
 
   @Override
-  public long getFileSystemId() {
-    return 1;
+  public void allocateFile(String name, long sizeBytes) throws IOException {
+    MemoryFile file = openFile(name);
+    if (sizeBytes - file.getSize() > getFreeBytes()) {
+      throw new OutOfSpaceException("No space left on device");
+    }
+    file.contents = Arrays.copyOf(file.contents, (int) Math.max(file.getSize(), sizeBytes));
   }
 
   @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
-  }
-
-  @Override
-  public long probeSpace(long sizeBytes) {
-    return Math.min(sizeBytes, allocatableBytes);
   }
 
   public long getUsedBytes() {

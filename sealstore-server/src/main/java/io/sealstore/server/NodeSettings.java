@@ -13,6 +13,7 @@ import io.sealstore.transaction.reader.ReaderSettings;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
@@ -85,14 +86,25 @@ public record NodeSettings(
     return new NodeSettings(layout, storage, reader.withFiles(files), gateway);
   }
 
-  /** Applies the bind interval and the replay bound that follow from {@code cluster}. */
+  /** Applies the bind interval, the replay bound and the log capacity of {@code cluster}. */
   public NodeSettings withCluster(ClusterConfig cluster) {
     Duration interval = cluster.resolveBindInterval();
     StagingSettings staging =
         interval.isZero() ? StagingSettings.OFF : StagingSettings.ofInterval(interval.toNanos());
     CheckpointSettings checkpoints =
         cluster.usesOneHost() ? CheckpointSettings.DEFAULT : CheckpointSettings.SEPARATE_HOSTS;
-    return withStaging(staging).withCheckpoints(checkpoints);
+    long capacityMib = Objects.requireNonNullElse(cluster.logCapacityMib(), 0);
+    return withStaging(staging).withCheckpoints(checkpoints).withLogCapacity(capacityMib << 20);
+  }
+
+  public NodeSettings withFileSystemShare(int nodeCount) {
+    return new NodeSettings(
+        layout, storage.withFiles(storage.files().withShareCount(nodeCount)), reader, gateway);
+  }
+
+  public NodeSettings withLogCapacity(long sizeBytes) {
+    return new NodeSettings(
+        layout, storage.withFiles(storage.files().withCapacity(sizeBytes)), reader, gateway);
   }
 
   public NodeSettings withStaging(StagingSettings staging) {

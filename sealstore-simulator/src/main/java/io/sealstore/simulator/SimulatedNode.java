@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.disk.OutOfSpaceException;
 import io.sealstore.log.storage.file.DamagedEntryException;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.VersionRange;
@@ -292,6 +293,7 @@ public final class SimulatedNode {
       kill();
       scheduleRestart();
     } else if (failure.getCause() instanceof InjectedDiskFault
+        || failure.getCause() instanceof OutOfSpaceException
         || failure.getClass().equals(expectedFailureType)
         || (failure instanceof DamagedEntryException && directory.isDamaged())) {
       if (context != null) {

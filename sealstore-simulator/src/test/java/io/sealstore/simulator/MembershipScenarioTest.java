@@ -397,6 +397,7 @@ class MembershipScenarioTest {
 
   @Test
   void servesReadsWhileRejoinWaitsForSpaceToCopyEntries() {
+    freeShare = 0;
     List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
 
     stopNode(fullNodes.getFirst());
@@ -422,7 +423,6 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("failover-on-exhausted-disks-stops-reads: the released reserve is taken too")
   void servesReadsAfterFailoverWhileOtherProgramTakesEveryByte() {
     List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
     stopNode(fullNodes.getFirst());

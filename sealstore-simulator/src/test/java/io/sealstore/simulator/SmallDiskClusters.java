@@ -25,6 +25,11 @@ final class SmallDiskClusters {
   /** The minimum free space, the reserve file and the two open log files of a node. */
   static final long FIXED_NODE_BYTES = 400 << 10;
 
+  /**
+   * Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
+   */
+  private static final int MAX_FILE_BYTES = 128 << 10;
+
   private SmallDiskClusters() {}
 
   static SimulatedCluster startOnSharedFileSystem(
@@ -35,7 +40,12 @@ final class SmallDiskClusters {
 
   static SimulatedCluster startOnSharedFileSystem(
       ClusterSpec spec, double checkpointsPerCopy, boolean hasBudget, int blockBytes) {
-    SimulatedCluster cluster = createCluster(spec, blockBytes);
+    ClusterSpec fileSpec = withFiles(spec, blockBytes, MAX_FILE_BYTES);
+    int shareCount = spec.topology().getNodeIds(Role.STORAGE).size();
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(5),
+            fileSpec.withSettings(fileSpec.settings().withFileSystemShare(shareCount)));
     List<SimulatedDirectory> directories =
         cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
     long logBytes = (long) (3 * checkpointsPerCopy * RECORD_COUNT * RECORD_BYTES);
@@ -52,8 +62,8 @@ final class SmallDiskClusters {
 
   /** Returns a cluster whose nodes have not been started. */
   static SimulatedCluster createCluster(ClusterSpec spec, int blockBytes) {
-    // Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
-    return new SimulatedCluster(new Simulation(5), withFiles(spec, blockBytes, 128 << 10));
+
+    return new SimulatedCluster(new Simulation(5), withFiles(spec, blockBytes, MAX_FILE_BYTES));
   }
 
   static ClusterSpec withFiles(ClusterSpec spec, int blockBytes, int maxFileBytes) {

@@ -39,7 +39,7 @@ class SpaceLimitScenarioTest {
       withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10);
 
   @Test
-  void servesReadsWithoutFreeInodes() {
+  void servesReadsAndCommitsWithoutFreeInodes() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       var client = new ScenarioClient(cluster);
       client.commitRecord(0, 10);
@@ -49,7 +49,11 @@ class SpaceLimitScenarioTest {
       cluster.runFor(Duration.ofNanos(StateFile.REWRITE_INTERVAL_NANOS).plusSeconds(5));
 
       assertReadable(cluster, client);
-      assertThat(tryPut(client, 1)).isFalse();
+      assertThat(tryPut(client, 1)).isTrue();
+      for (int index = 2; tryPut(client, index); index++) {
+        cluster.runFor(Duration.ofMillis(300));
+      }
+      assertReadable(cluster, client);
       cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
       putWithRetries(cluster, client, 1);
     }
@@ -79,7 +83,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("core-disk-quota-stops-cluster: a start must write, and the reserve is too small")
   void servesReadsAfterQuotaFallsFarBelowUsage() {
     assertReadableWithQuota(-2L * SPEC.settings().storage().files().reserveFileBytes());
   }
@@ -246,17 +249,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  void deletesRecordsThatFillVolumeSharedByProcesses() {
-    fillSharedVolumeAndDeleteRecords(/* hasDistinctHostNames= */ false);
-  }
-
-  @Test
-  @ExpectedToFail("each replica counts all free space of the file system as its own")
-  void deletesRecordsThatFillVolumeSharedByContainers() {
-    fillSharedVolumeAndDeleteRecords(/* hasDistinctHostNames= */ true);
-  }
-
-  @Test
   @ExpectedToFail("copies share files with new entries, which delays their deletion")
   void repairsSpareOnDiskOfRecommendedSize() {
     ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 1), 64 << 10);
@@ -310,14 +302,14 @@ class SpaceLimitScenarioTest {
     }
   }
 
-  private static void fillSharedVolumeAndDeleteRecords(boolean hasDistinctHostNames) {
+  /** The replicas do not know that they share it, as in containers. */
+  @Test
+  void deletesRecordsThatFillSharedVolume() {
     try (var cluster = createCluster(SPEC, SimulatedDirectory.SECTOR_BYTES)) {
       List<SimulatedDirectory> directories =
           cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
       SimulatedDirectory.shareFileSystem(directories, 3 * (2 * DATA_BYTES + FIXED_NODE_BYTES));
-      if (hasDistinctHostNames) {
-        directories.forEach(directory -> directory.setFileSystemId(directories.indexOf(directory)));
-      }
+
       cluster.startNodes();
       cluster.waitUntilServing();
       var client = new ScenarioClient(cluster);

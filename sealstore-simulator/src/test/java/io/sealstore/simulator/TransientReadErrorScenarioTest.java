@@ -85,6 +85,19 @@ class TransientReadErrorScenarioTest {
     UpgradeScenario.checkRecords(cluster);
   }
 
+  @Test
+  void repairsReplicaOfShrunkenStripeAfterRestartOfAllNodes() {
+    SimulatedNode removed = replicas.getLast();
+    removed.kill();
+    cluster.pollUntil(() -> !cluster.getLayout().hasNode(removed.getId()));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    PROGRESS_NAMES.forEach(replicas.getFirst().getDirectory()::makeFileUnreadable);
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThat(cluster.countRecords(UpgradeScenario.TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+  }
+
   private void checkRecoveryAfterErrors() {
     cluster.runFor(ERROR_DURATION);
     assertThat(simulation.getPathCounts()).containsKey("disk_failed_reads");

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *     cluster file; without it, connections are neither encrypted nor authenticated
  * @param bindIntervalMicros if positive, gateways send batches to a stripe first, and the sequencer
  *     gives each stripe one offset per interval; see {@link #resolveBindInterval} for the default
+ * @param logCapacityMib the disk space that each storage node allocates; by default what its log
+ *     needs
  */
 public record ClusterConfig(
     @JsonProperty(required = true) String clusterId,
@@ -41,9 +43,12 @@ public record ClusterConfig(
     @JsonProperty(required = true) int shards,
     @Nullable String credentialsDirectory,
     @Nullable Integer bindIntervalMicros,
+    @Nullable Integer logCapacityMib,
     @JsonProperty(required = true) List<NodeConfig> nodes) {
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final int MAX_TOLERANCE = 7;
+  private static final int MIN_LOG_CAPACITY_MIB = 256;
+  private static final int MAX_LOG_CAPACITY_MIB = 1 << 20;
   private static final int MAX_STRIPES = 1024;
   private static final int MAX_BIND_INTERVAL_MICROS = 20_000;
   private static final int DEFAULT_BIND_INTERVAL_MICROS = 2000;
@@ -59,6 +64,9 @@ public record ClusterConfig(
     }
     if (bindIntervalMicros != null) {
       checkRange("bind_interval_micros", bindIntervalMicros, 0, MAX_BIND_INTERVAL_MICROS);
+    }
+    if (logCapacityMib != null) {
+      checkRange("log_capacity_mib", logCapacityMib, MIN_LOG_CAPACITY_MIB, MAX_LOG_CAPACITY_MIB);
     }
     nodes = List.copyOf(nodes);
     if (nodes.stream().map(node -> node.site() == null).distinct().count() > 1) {
@@ -76,7 +84,27 @@ public record ClusterConfig(
     checkTopology(createTopology(clusterId, tolerance, stripes, shards, nodes));
   }
 
-  /** Creates a cluster with the default bind interval. */
+  /** Creates a cluster with the default log capacity. */
+  public ClusterConfig(
+      String clusterId,
+      int tolerance,
+      int stripes,
+      int shards,
+      @Nullable String credentialsDirectory,
+      @Nullable Integer bindIntervalMicros,
+      List<NodeConfig> nodes) {
+    this(
+        clusterId,
+        tolerance,
+        stripes,
+        shards,
+        credentialsDirectory,
+        bindIntervalMicros,
+        null,
+        nodes);
+  }
+
+  /** Creates a cluster with the default bind interval and log capacity. */
   public ClusterConfig(
       String clusterId,
       int tolerance,
@@ -140,19 +168,40 @@ public record ClusterConfig(
   /** Returns this configuration with TLS credentials in {@code directory}, or with null none. */
   public ClusterConfig withCredentialsDirectory(@Nullable String directory) {
     return new ClusterConfig(
-        clusterId, tolerance, stripes, shards, directory, bindIntervalMicros, nodes);
+        clusterId,
+        tolerance,
+        stripes,
+        shards,
+        directory,
+        bindIntervalMicros,
+        logCapacityMib,
+        nodes);
   }
 
   /** Returns this cluster with another bind interval. */
   public ClusterConfig withBindIntervalMicros(int intervalMicros) {
     return new ClusterConfig(
-        clusterId, tolerance, stripes, shards, credentialsDirectory, intervalMicros, nodes);
+        clusterId,
+        tolerance,
+        stripes,
+        shards,
+        credentialsDirectory,
+        intervalMicros,
+        logCapacityMib,
+        nodes);
   }
 
   /** Returns this cluster with other nodes. */
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(
-        clusterId, tolerance, stripes, shards, credentialsDirectory, bindIntervalMicros, newNodes);
+        clusterId,
+        tolerance,
+        stripes,
+        shards,
+        credentialsDirectory,
+        bindIntervalMicros,
+        logCapacityMib,
+        newNodes);
   }
 
   /** Returns a digest of what all copies of the file must agree on, which excludes paths. */

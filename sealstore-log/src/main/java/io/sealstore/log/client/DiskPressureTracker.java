@@ -12,14 +12,21 @@ public final class DiskPressureTracker {
   private DiskPressure pressure = DiskPressure.NONE;
   private DiskBudget budget = DiskBudget.UNLIMITED;
   private long fullUntilNanos;
+  private long budgetExpiryNanos;
 
   public DiskPressureTracker(Environment environment) {
     this.environment = environment;
     environment.addMessageHandler(DiskPressure.class, (_, report) -> handleReport(report));
-    environment.addMessageHandler(DiskBudget.class, (_, report) -> budget = report);
+    environment.addMessageHandler(DiskBudget.class, (_, report) -> handleBudget(report));
   }
 
-  /** Only readers are sent a budget. */
+  /** Returns how far the checkpoints are behind the space of the disks, from 0 to 100. */
+  public int getSlowdownPercent() {
+    return budget.slowdownPercent() > 0 && environment.getNanoTime() < budgetExpiryNanos
+        ? budget.slowdownPercent()
+        : 0;
+  }
+
   public DiskBudget getBudget() {
     return budget;
   }
@@ -52,5 +59,10 @@ public final class DiskPressureTracker {
   private void handleReport(DiskPressure report) {
     pressure = report;
     fullUntilNanos = environment.getNanoTime() + DetectionTiming.REPORT_EXPIRY_NANOS;
+  }
+
+  private void handleBudget(DiskBudget report) {
+    budget = report;
+    budgetExpiryNanos = environment.getNanoTime() + DetectionTiming.REPORT_EXPIRY_NANOS;
   }
 }

@@ -55,6 +55,7 @@ public final class LogAppender {
   private final NodeContext context;
   private final Environment environment;
   private final StripeProbe probe;
+  private final StripeBalancer balancer;
   private final TransferTracker transfers;
   private final Queue<WaitingAppend> waitingAppends = new ArrayDeque<>();
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
@@ -76,6 +77,7 @@ public final class LogAppender {
     this.timer = new OnDemandTimer(environment, this::checkTimeouts);
     this.gatewayIndex = context.findGatewayIndex();
     this.probe = new StripeProbe(context);
+    this.balancer = new StripeBalancer(environment);
     this.transfers = new TransferTracker(context);
     this.lossCount =
         environment.getMetrics().getCounter("append_losses", "Entries that were appended again");
@@ -210,8 +212,12 @@ public final class LogAppender {
 
   private boolean tryStage(Append append, boolean awaitsTransfer, long precedingBytes) {
     List<Group> stripes = context.layouts().getLayout().stripes();
+    int preferredIndex =
+        awaitsTransfer
+            ? Layout.getStripeIndex(stagedCount++, stripes.size())
+            : selectStripeIndex(stripes.size());
     int stripeIndex =
-        probe.findStripeIndex(awaitsTransfer ? stagedCount++ : selectStripeIndex(stripes.size()));
+        probe.findStripeIndex(balancer.selectStripeIndex(preferredIndex, stripes.size()));
     if (stripeIndex == StripeProbe.NO_STRIPE) {
       return false;
     }

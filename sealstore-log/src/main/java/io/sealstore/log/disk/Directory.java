@@ -8,11 +8,6 @@ public interface Directory {
   /** The unit in which the kernel reads and writes a file, and in which a device tears. */
   int BLOCK_BYTES = 4096;
 
-  /**
-   * Other programs lack tried space for a moment, so a trial takes a small part of what is free.
-   */
-  int TRIAL_DIVISOR = 4;
-
   /** Starts the name of each file of a reader. They are a cache, and may be deleted at any time. */
   String CACHE_PREFIX = "shard-";
 
@@ -44,26 +39,14 @@ public interface Directory {
 
   void sync() throws IOException;
 
-  /** Returns how many more bytes the file system can hold: few, if it is short of inodes. */
+  /** Returns how many more bytes the file system can hold. A quota may allow fewer. */
   long getFreeBytes() throws IOException;
 
   /**
-   * Returns how much of {@code sizeBytes} a new file can allocate now, which a quota limits
-   * although {@link #getFreeBytes} may not show it. The space is free again afterwards. The default
-   * is for directories that cannot have a quota.
+   * Extends the file {@code name} to {@code sizeBytes} of zeros, which have their space but are not
+   * written. It is created if it does not exist.
+   *
+   * @throws OutOfSpaceException after which the file may hold a part of that space
    */
-  default long probeSpace(long sizeBytes) throws IOException {
-    return sizeBytes;
-  }
-
-  /** Like {@link #getFreeBytes}, but less if a quota leaves less than {@code trialBytes}. */
-  default long measureFreeBytes(long trialBytes) throws IOException {
-    long freeBytes = getFreeBytes();
-    long sizeBytes = Math.min(trialBytes, freeBytes / TRIAL_DIVISOR);
-    long allocatedBytes = probeSpace(sizeBytes);
-    return allocatedBytes < sizeBytes ? allocatedBytes : freeBytes;
-  }
-
-  /** Returns a number that is equal for directories on the same file system of the same host. */
-  long getFileSystemId() throws IOException;
+  void allocateFile(String name, long sizeBytes) throws IOException;
 }

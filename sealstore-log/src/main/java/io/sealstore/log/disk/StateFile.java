@@ -18,9 +18,6 @@ public final class StateFile<T extends Record> {
 
   static final String TEMPORARY_SUFFIX = ".tmp";
 
-  /** A full disk needs its last space for the files of a start, and gets no second copy. */
-  private static final int MIN_FREE_BYTES_FOR_COPY = 16 * Directory.BLOCK_BYTES;
-
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
   private final String name;
@@ -133,35 +130,46 @@ public final class StateFile<T extends Record> {
     return contents.array();
   }
 
-  private byte[] encodeContents(Directory directory, T value) throws IOException {
-    byte[] copy = envelope.encode(value);
-    long requiredBytes = 2L * copy.length + MIN_FREE_BYTES_FOR_COPY;
-    if (!hasSecondCopy || directory.measureFreeBytes(requiredBytes) < requiredBytes) {
-      return copy;
-    }
-    int position = Math.ceilDiv(copy.length, Directory.BLOCK_BYTES) * Directory.BLOCK_BYTES;
-    return ByteBuffer.allocate(position + copy.length).put(copy).put(position, copy).array();
-  }
-
-  /** Returns the space that {@link #write} needs beside the previous file. Does not block. */
-  public long computeSizeBytes(T value) {
-    return envelope.encode(value).length;
-  }
-
   public void delete(Directory directory) throws IOException {
     directory.deleteFile(name);
     directory.sync();
   }
 
-  /** Durably replaces the value. A crash leaves either the previous value or {@code value}. */
+  /**
+   * Durably replaces the value. A crash leaves either the previous value or {@code value}.
+   *
+   * @throws OutOfSpaceException if the {@link ReserveFiles} are used up. The previous value stays.
+   */
   public void write(Directory directory, T value) throws IOException {
+    byte[] copy = envelope.encode(value);
+    int position =
+        hasSecondCopy
+            ? Math.ceilDiv(copy.length, Directory.BLOCK_BYTES) * Directory.BLOCK_BYTES
+            : 0;
+    byte[] contents =
+        ByteBuffer.allocate(position + copy.length).put(copy).put(position, copy).array();
     String temporaryName = name + TEMPORARY_SUFFIX;
-    directory.deleteFile(temporaryName);
-    try (DiskFile file = directory.openFile(temporaryName)) {
-      file.write(ByteBuffer.wrap(encodeContents(directory, value)), 0);
-      file.sync();
-    }
-    directory.renameFile(temporaryName, name);
+    ReserveFiles.runWrite(
+        directory,
+        () -> {
+          directory.deleteFile(temporaryName);
+          try (DiskFile file = directory.openFile(temporaryName)) {
+            file.write(ByteBuffer.wrap(contents), 0);
+            file.sync();
+          }
+          directory.renameFile(temporaryName, name);
+        });
     directory.sync();
+  }
+
+  /** Like {@link #write}, but returns false if there is no space. */
+  public boolean tryWrite(Directory directory, T value) throws IOException {
+    try {
+      write(directory, value);
+      return true;
+    } catch (OutOfSpaceException _) {
+      directory.deleteFile(name + TEMPORARY_SUFFIX);
+      return false;
+    }
   }
 }

@@ -16,14 +16,27 @@ class StateFileTest {
           .withSecondCopy();
 
   @Test
-  void omitsSecondCopyOnlyWhileQuotaIsNearlyUsedUp() throws IOException {
-    file.write(directory, VALUE);
-    assertThat(directory.getUsedBytes()).isGreaterThan(Directory.BLOCK_BYTES);
+  void deletesOnlyAsManyReserveFilesAsItNeeds() throws IOException {
+    directory.allocateFile("a.free", 100);
+    directory.allocateFile("b.free", 100);
+    directory.allocateFile("a.reserve", 10_000);
+    directory.allocateFile("b.reserve", 10_000);
+    directory.capacityBytes = directory.getUsedBytes();
 
-    directory.allocatableBytes = Directory.BLOCK_BYTES;
     file.write(directory, VALUE);
 
-    assertThat(directory.getUsedBytes()).isEqualTo(file.computeSizeBytes(VALUE));
+    assertThat(directory.listFiles()).containsExactly("a.reserve", "state");
+    assertThat(file.read(directory)).contains(VALUE);
+  }
+
+  @Test
+  void keepsPreviousValueWithoutSpace() throws IOException {
+    file.write(directory, VALUE);
+    directory.capacityBytes = directory.getUsedBytes();
+
+    assertThat(file.tryWrite(directory, new Member("node", 2))).isFalse();
+
+    assertThat(directory.listFiles()).containsExactly("state");
     assertThat(file.read(directory)).contains(VALUE);
   }
 }

@@ -114,6 +114,6 @@ class ReadTest {
 
     assertThat(node.peer.takeMessages(StoredEntries.class).getFirst().entries())
         .containsExactly(createEntry(1, 1));
-    assertThat(node.getMetric("storage_deleted_files_total")).isPositive();
+    assertThat(node.disk.listLogFiles()).noneMatch(name -> name.startsWith("000000000001-"));
   }
 }

@@ -74,7 +74,7 @@ class RecoveryTest {
 
     Node restarted = node.restart();
     assertThat(restarted.getMetric("storage_scanned_files_total")).isEqualTo(2);
-    assertThat(node.disk.readBytes).isLessThan(1000 * ENTRY_BYTES / 3);
+    assertThat(node.disk.readBytes).isLessThan(1000 * ENTRY_BYTES / 3 + 4 * Directory.BLOCK_BYTES);
     assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1000);
   }
 
@@ -247,6 +247,15 @@ class RecoveryTest {
     String name = node.disk.listLogFiles().getFirst();
     node.disk.openFile(name).unreadablePosition = 0;
     node.disk.openFile(name + ".index").unreadablePosition = 0;
+
+    assertThat(node.restart().sealEpoch(1).entryRuns()).containsExactly(1, 1, 20);
+  }
+
+  @Test
+  void startsWithUnreadableIndexFileBesideDeletedProgressFiles() {
+    node.writeEntries(1, 1, 21);
+    node.disk.openFile(node.disk.listLogFiles().getFirst() + ".index").unreadablePosition = 0;
+    ProgressTest.NAMES.forEach(node.disk::deleteFile);
 
     assertThat(node.restart().sealEpoch(1).entryRuns()).containsExactly(1, 1, 20);
   }

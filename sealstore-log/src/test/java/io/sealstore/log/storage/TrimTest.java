@@ -73,10 +73,11 @@ class TrimTest {
     node.writeEntries(1, 1, 501);
     node.deliver(new Trim(501, 501, ANCHOR));
     fixture.runFor(10);
-    assertThat(node.disk.listLogFiles()).hasSizeGreaterThan(10);
+    assertThat(listFilesWithEntries()).hasSizeGreaterThan(10);
 
     fixture.runFor(30_000);
-    assertThat(node.disk.listLogFiles()).hasSize(2);
+
+    assertThat(listFilesWithEntries()).hasSize(2);
   }
 
   @Test
@@ -91,12 +92,12 @@ class TrimTest {
 
     // Only the first files are too small for recycling.
     assertThat(node.getMetric("storage_deleted_files_total") - deletionCount).isLessThan(3);
-    assertThat(node.disk.listLogFiles()).hasSizeGreaterThan(10);
+    assertThat(listFilesWithEntries()).hasSizeGreaterThan(10);
   }
 
   @Test
   void fillsRecycledFilesWhollyAfterCapacityHasShrunk() {
-    repeatReport(new DiskReserve(/* checkpointBytes= */ 0, /* shareCount= */ 1));
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 0));
     node.writeEntries(1, 1, 201);
     node.deliver(new Trim(201, 201, ANCHOR));
     fixture.runFor(300);
@@ -121,7 +122,7 @@ class TrimTest {
   @Test
   void acceptsCheckpointOnFullDiskAndResumesAfterTrim() {
     node.disk.capacityBytes = 1_000_000;
-    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000, /* shareCount= */ 1));
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000));
     node.writeEntries(1, 1, 1001);
     assertThat(node.health.isDiskFull).isTrue();
     assertThat(node.takeAcknowledgedOffsets().length * GROUP_BYTES).isBetween(400_000, 600_000);
@@ -142,7 +143,7 @@ class TrimTest {
   @Test
   void keepsReserveAcrossRestart() {
     node.disk.capacityBytes = 1_000_000;
-    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000, /* shareCount= */ 1));
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000));
     node.writeEntries(1, 1, 1001);
 
     assertThat(node.restart().health.isDiskFull).isTrue();
@@ -154,13 +155,13 @@ class TrimTest {
 
     node.writeEntries(1, 1, 1001);
 
-    assertThat(node.disk.getFreeBytes()).isGreaterThan(node.health.disk.storedBytes());
+    assertThat(node.getMetric("storage_free_bytes")).isGreaterThan(node.health.disk.storedBytes());
   }
 
   @Test
   void acceptsWritesBetweenDeletionOfTrimmedFilesAndNextPoll() {
     node.disk.capacityBytes = 1_000_000;
-    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000, /* shareCount= */ 1));
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000));
     node.writeEntries(1, 1, 1001);
     assertThat(node.health.isDiskFull).isTrue();
     node.deliver(new Trim(1001, 1001, ANCHOR));
@@ -181,11 +182,17 @@ class TrimTest {
     fixture.runFor(200);
     node.deliver(new Write(1, 101, createEntry(1, 101), /* mayUseReserve= */ true));
 
-    assertThat(node.health.isDiskFull).isTrue();
-    assertThat(node.sealEpoch(1).entryRuns()).containsExactly(1, 1, 100);
+    assertThat(node.sealEpoch(1).entryRuns()).containsExactly(1, 1, 101);
     node.deliver(new Trim(90, 95, ANCHOR));
     fixture.runFor(200);
-    assertThat(node.disk.getFreeBytes()).isGreaterThan(50_000);
+    assertThat(node.health.trimOffset).isEqualTo(90);
+    assertThat(node.health.disk.storedBytes()).isLessThan(50_000);
+  }
+
+  private List<String> listFilesWithEntries() {
+    return node.disk.listFiles().stream()
+        .filter(name -> name.matches("\\d.*\\.log(\\.free)?"))
+        .toList();
   }
 
   private void repeatReport(DiskReserve report) {

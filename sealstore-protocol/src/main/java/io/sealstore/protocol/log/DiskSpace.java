@@ -3,7 +3,6 @@ package io.sealstore.protocol.log;
 /**
  * How much log a storage node can hold.
  *
- * @param fileSystemId equal for the nodes that share a file system, or 0 if nothing is measured
  * @param storedBytes the size of the node's log
  * @param capacityBytes the size of the log at which the disk will count as full
  * @param entryOverheadBytes the most disk space that an entry takes beyond its size
@@ -12,12 +11,11 @@ package io.sealstore.protocol.log;
  * @param acceptsCopies false if the free space may be too little for the copies of an epoch change
  */
 public record DiskSpace(
-    long fileSystemId,
     long storedBytes,
     long capacityBytes,
     int entryOverheadBytes,
     boolean fitsCheckpoint,
     boolean acceptsDeletes,
     boolean acceptsCopies) {
-  public static final DiskSpace UNKNOWN = new DiskSpace(0, 0, 0, 0, false, false, true);
+  public static final DiskSpace UNKNOWN = new DiskSpace(0, 0, 0, false, false, true);
 }

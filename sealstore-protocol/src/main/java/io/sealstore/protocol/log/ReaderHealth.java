@@ -8,6 +8,7 @@ import io.sealstore.protocol.BucketRange;
  * @param appliedOffset the last applied offset
  * @param logTimeMillis the log time at that offset
  * @param checkpointBytes the expected size of its shard's next checkpoint
+ * @param slowdownPercent how far its checkpoints are behind the space of the disks, from 0 to 100
  * @param isReaderServing whether it answers reads
  * @param isMemoryFull whether its records exceed its memory limit
  * @param hasIncompleteRestore whether the restore of a backup has begun and not finished
@@ -17,18 +18,20 @@ public record ReaderHealth(
     long appliedOffset,
     long logTimeMillis,
     long checkpointBytes,
+    int slowdownPercent,
     boolean isReaderServing,
     boolean isMemoryFull,
     boolean hasIncompleteRestore,
     BucketRange readerBuckets) {
   static final ReaderHealth UNKNOWN =
-      new ReaderHealth(0, 0, 0, false, false, false, BucketRange.NONE);
+      new ReaderHealth(0, 0, 0, 0, false, false, false, BucketRange.NONE);
 
   ReaderHealth withServing(boolean isNowServing) {
     return new ReaderHealth(
         appliedOffset,
         logTimeMillis,
         checkpointBytes,
+        slowdownPercent,
         isNowServing,
         isMemoryFull,
         hasIncompleteRestore,

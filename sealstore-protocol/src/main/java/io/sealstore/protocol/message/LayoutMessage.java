@@ -237,40 +237,39 @@ public sealed interface LayoutMessage extends Message {
       implements LayoutMessage {}
 
   /**
-   * Answers some heartbeats of storage nodes.
+   * Answers some heartbeats of storage nodes, while every shard has a serving reader.
    *
-   * @param checkpointBytes one stripe's part of the next cycle of checkpoints, or {@link
-   *     #UNKNOWN_BYTES} while a shard has no serving reader
-   * @param shareCount the number of replicas on the node's file system, the node included
+   * @param checkpointBytes one stripe's part of the next cycle of checkpoints
    */
   @WireId(158)
-  record DiskReserve(long checkpointBytes, int shareCount) implements LayoutMessage {
-    public static final long UNKNOWN_BYTES = -1;
-
-    public DiskReserve {
-      if (shareCount < 1) {
-        throw new IllegalArgumentException("shareCount=" + shareCount + " is below 1");
-      }
-    }
-  }
+  record DiskReserve(long checkpointBytes) implements LayoutMessage {}
 
   /** Answers a reader's heartbeat: no backup needs the log below {@code offset}. */
   @WireId(157)
   record TrimLimit(String nodeId, long offset) implements LayoutMessage {}
 
   /**
-   * Answers some heartbeats of readers.
+   * Answers some heartbeats of readers and gateways.
    *
    * @param capacityBytes the size of the whole log at which the first replica becomes full
    * @param headroomBytes how much the log can grow until then
    * @param checkpointBytes the expected size of the next cycle of checkpoints
    * @param entryOverheadBytes the most disk space that an entry takes beyond its size
+   * @param slowdownPercent the highest that a serving reader reports
+   * @param fullerStripeIndexes the stripes with clearly less headroom than the others, in ascending
+   *     order
    */
   @WireId(159)
   record DiskBudget(
-      long capacityBytes, long headroomBytes, long checkpointBytes, int entryOverheadBytes)
+      long capacityBytes,
+      long headroomBytes,
+      long checkpointBytes,
+      int entryOverheadBytes,
+      int slowdownPercent,
+      long[] fullerStripeIndexes)
       implements LayoutMessage {
-    public static final DiskBudget UNLIMITED = new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0);
+    public static final DiskBudget UNLIMITED =
+        new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0, 0, new long[0]);
 
     /** Returns whether less than {@code share} of the capacity is left. */
     public boolean hasHeadroomBelow(double share) {

@@ -1,6 +1,5 @@
 package io.sealstore.server.disk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -8,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.OutOfSpaceException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +28,11 @@ public final class FileDirectory implements Directory {
   /** The JDK copies a heap buffer through a native one of the same size, which it then caches. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
-  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
-  private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
+  /** An exception has no error number, and its text depends on the locale. */
+  private static final Set<String> OUT_OF_SPACE_TEXTS =
+      Set.of(
+          NativeFunctions.getErrorText(NativeFunctions.ENOSPC),
+          NativeFunctions.getErrorText(NativeFunctions.EDQUOT));
 
   private static final OpenOption DIRECT = findDirectOption();
   private static final ThreadLocal<ByteBuffer> BLOCK_BUFFER =
@@ -38,17 +40,11 @@ public final class FileDirectory implements Directory {
 
   private final Path path;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
-  private final SpaceRetry spaceRetry;
+
   private @Nullable FileStore fileStore;
 
   public FileDirectory(Path path) {
-    this(path, SpaceRetry::waitBeforeRetry);
-  }
-
-  /** {@code retryDelay} runs after an operation has failed for lack of space. */
-  FileDirectory(Path path, Runnable retryDelay) {
     this.path = path;
-    this.spaceRetry = new SpaceRetry(() -> getFileStore().type(), retryDelay);
   }
 
   @Override
@@ -90,8 +86,11 @@ public final class FileDirectory implements Directory {
 
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
-    spaceRetry.runOperation(
-        () -> Files.move(path.resolve(sourceName), path.resolve(targetName), ATOMIC_MOVE));
+    try {
+      Files.move(path.resolve(sourceName), path.resolve(targetName), ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
   }
 
   @Override
@@ -109,25 +108,13 @@ public final class FileDirectory implements Directory {
   @Override
   public long getFreeBytes() {
     // Unlike Files.getFileStore, this does not parse the mount table on every call.
-    return Math.min(path.toFile().getUsableSpace(), Inodes.getMaxFreeBytes(path));
+    return path.toFile().getUsableSpace();
   }
 
   @Override
-  public long probeSpace(long sizeBytes) throws IOException {
-    // An allocation in a tmpfs would clear that much memory.
-    return isInMemory()
-        ? sizeBytes
-        : TrialAllocation.probeSpace(path.resolve("storage.probe"), sizeBytes);
-  }
-
-  /** Machines that are cloned from a running one share its boot id, but not its host name. */
-  @Override
-  public long getFileSystemId() throws IOException {
-    String identity =
-        Files.readString(BOOT_ID_PATH)
-            + new String(Files.readAllBytes(HOST_NAME_PATH), UTF_8)
-            + Files.getAttribute(path, "unix:dev");
-    return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getLeastSignificantBits();
+  public void allocateFile(String name, long sizeBytes) throws IOException {
+    openChannel(name, CREATE, WRITE).close();
+    FileAllocation.allocateFile(path.resolve(name), sizeBytes);
   }
 
   /** Closes the files that tasks have left open. */
@@ -139,18 +126,20 @@ public final class FileDirectory implements Directory {
 
   /** A file that this creates is accessible only to its owner, whatever the umask is. */
   static FileChannel openPrivateFile(Path file, OpenOption... options) throws IOException {
-    try {
-      return FileChannel.open(
-          file,
-          Set.of(options),
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    } catch (FileSystemException e) {
-      // The system reports "No space left on device", although blocks may be free.
-      if (Inodes.getMaxFreeBytes(file.resolveSibling(".")) == 0) {
-        throw new IOException(e.getMessage() + "; the file system has no free inodes", e);
-      }
-      throw e;
-    }
+    return FileChannel.open(
+        file,
+        Set.of(options),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  /** Returns an {@link OutOfSpaceException} if that is what {@code failure} means. */
+  private static IOException classifyFailure(IOException failure) {
+    String text =
+        failure instanceof FileSystemException named ? named.getReason() : failure.getMessage();
+    return text != null && OUT_OF_SPACE_TEXTS.contains(text)
+        ? new OutOfSpaceException(
+            failure.getMessage() + "; the file system lacks blocks, inodes or quota")
+        : failure;
   }
 
   /** A direct reference causes a compiler warning that cannot be suppressed. */
@@ -168,7 +157,11 @@ public final class FileDirectory implements Directory {
   }
 
   private FileChannel openChannel(String name, OpenOption... options) throws IOException {
-    return spaceRetry.runOperation(() -> openPrivateFile(path.resolve(name), options));
+    try {
+      return openPrivateFile(path.resolve(name), options);
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
   }
 
   /** A tmpfs has no device below its page cache, and refuses O_DIRECT before Linux 6.6. */
@@ -285,10 +278,12 @@ public final class FileDirectory implements Directory {
     public void write(ByteBuffer source, long position) throws IOException {
       long basePosition = position - source.position();
       while (source.hasRemaining()) {
-        int count =
-            spaceRetry.runOperation(
-                () -> channel.write(sliceTransfer(source), basePosition + source.position()));
-        source.position(source.position() + count);
+        try {
+          int count = channel.write(sliceTransfer(source), basePosition + source.position());
+          source.position(source.position() + count);
+        } catch (IOException e) {
+          throw classifyFailure(e);
+        }
       }
     }
 

@@ -1,15 +1,11 @@
 package io.sealstore.server.disk;
 
 import static io.sealstore.server.disk.NativeFunctions.findFunction;
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -20,14 +16,6 @@ import java.nio.file.Path;
 final class PageCache {
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
-  private static final int ENOENT = 2;
-
-  private static final MethodHandle OPEN =
-      findFunction(
-          "open",
-          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
-          Linker.Option.firstVariadicArg(2),
-          Linker.Option.captureCallState("errno"));
   private static final MethodHandle ADVISE =
       findFunction(
           "posix_fadvise",
@@ -41,26 +29,14 @@ final class PageCache {
    * range is the whole file, because Linux keeps a large folio that a range covers only in part.
    */
   static void evictFile(Path file) throws IOException {
-    int errorNumber = adviseEviction(file);
+    int errorNumber =
+        NativeFunctions.callWithFile(
+            file,
+            O_RDONLY,
+            descriptor -> (int) ADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED));
     // A trim may delete the file at any time.
-    if (errorNumber != 0 && errorNumber != ENOENT) {
+    if (errorNumber != 0 && errorNumber != NativeFunctions.ENOENT) {
       throw new IOException("cannot evict file=" + file + " from the cache: errno=" + errorNumber);
-    }
-  }
-
-  /** Returns an error number, or 0. The JDK does not reveal the descriptor of a channel. */
-  private static int adviseEviction(Path file) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
-      int descriptor = (int) OPEN.invokeExact(state, arena.allocateFrom(file.toString()), O_RDONLY);
-      if (descriptor < 0) {
-        return state.get(JAVA_INT, NativeFunctions.ERRNO_OFFSET);
-      }
-      int errorNumber = (int) ADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-      var _ = (int) NativeFunctions.CLOSE.invokeExact(descriptor);
-      return errorNumber;
-    } catch (Throwable e) {
-      throw new IllegalStateException("posix_fadvise failed for file=" + file, e);
     }
   }
 }

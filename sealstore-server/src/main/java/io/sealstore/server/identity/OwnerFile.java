@@ -2,7 +2,6 @@ package io.sealstore.server.identity;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
-import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.disk.UnreadableFileException;
 import io.sealstore.log.layout.paxos.AcceptorState;
@@ -72,22 +71,16 @@ public final class OwnerFile {
   }
 
   /**
-   * Returns false, and writes nothing, if the file system or a quota is full even without the
-   * reserve files.
+   * Returns false if the file system or a quota is full even without the reserve files.
    *
    * @param logId {@link LogIds#NONE} marks the directory as empty, so that later damage cannot make
    *     it pass for a log.
    */
   public boolean tryWrite(Directory directory, long logId) throws IOException {
-    long requiredBytes = (long) copies.size() * Directory.BLOCK_BYTES;
-    if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
-      ReserveFile.releaseAll(directory);
-    }
-    if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
-      return false;
-    }
     for (StateFile<Contents> copy : copies.subList(0, getCopyCount(logId))) {
-      copy.write(directory, new Contents(logId));
+      if (!copy.tryWrite(directory, new Contents(logId))) {
+        return false;
+      }
     }
     return true;
   }

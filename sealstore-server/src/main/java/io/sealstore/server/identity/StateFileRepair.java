@@ -119,6 +119,10 @@ final class StateFileRepair implements Disk {
     boolean isAwaitedMember =
         groups.stream().anyMatch(group -> group.hasNode(selfId))
             && (isOnlySilentNode || isConfirmedByLayoutNodes(layout));
+    // Each member of a shrunken stripe has every write, so a seal needs fewer of them (rule 4).
+    if (isAwaitedMember && !isServer) {
+      return reports.confirmsGroups(groups, layout.tolerance());
+    }
     return groups.stream()
         .map(isAwaitedMember ? reports::listConfirmingNodeIds : reports::listNamedNodeIds)
         .allMatch(nodeIds -> nodeIds.size() > layout.tolerance());

@@ -2,7 +2,6 @@ package io.sealstore.server.upgrade;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.IncompatibleDiskException;
-import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.paxos.AcceptorState;
@@ -85,8 +84,7 @@ public final class AdoptionPlan {
    */
   public void adoptDirectory(Directory directory, DirectoryReport report) throws IOException {
     boolean isProven = provenNodeIds.contains(report.getNodeId());
-    // The disk can be full. The roles allocate their reserves again.
-    ReserveFile.releaseAll(directory);
+
     if (!isProven) {
       new ProgressFile(report.owner()).clearReleasedEnd(directory);
     }

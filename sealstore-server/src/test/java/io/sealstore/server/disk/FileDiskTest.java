@@ -93,9 +93,9 @@ class FileDiskTest {
   }
 
   @Test
-  void probesSpaceWithoutQuotaAndLeavesNoFile() throws IOException {
-    assertThat(TrialAllocation.probeSpace(path.resolve("probe"), 1_000_003)).isEqualTo(1_000_003);
-    assertThat(path).isEmptyDirectory();
+  void allocatesZeros() throws IOException {
+    new FileDirectory(path).allocateFile("file", 1_000_003);
+    assertThat(path.resolve("file")).hasBinaryContent(new byte[1_000_003]);
   }
 
   @Test

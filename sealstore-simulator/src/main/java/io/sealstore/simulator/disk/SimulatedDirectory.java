@@ -2,10 +2,12 @@ package io.sealstore.simulator.disk;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.OutOfSpaceException;
+import io.sealstore.log.disk.ReserveFiles;
 import io.sealstore.simulator.runtime.Simulation;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,16 +24,12 @@ public final class SimulatedDirectory implements Directory {
 
   private static final long UNLIMITED_BYTES = 1L << 40;
 
-  // A shortage of inodes counts as one of space, as on a real disk but scaled down.
-  private static final int MIN_FREE_INODE_COUNT = 64;
-  private static final int BYTES_PER_INODE = 1 << 10;
-
   private final Simulation simulation;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
   private List<SimulatedDirectory> fileSystem = List.of(this);
-  private long fileSystemId;
+
   private long capacityBytes = UNLIMITED_BYTES;
   private long quotaBytes = UNLIMITED_BYTES;
   private int maxFileCount = Integer.MAX_VALUE;
@@ -44,7 +42,6 @@ public final class SimulatedDirectory implements Directory {
 
   public SimulatedDirectory(Simulation simulation) {
     this.simulation = simulation;
-    this.fileSystemId = simulation.getRandom().nextLong();
   }
 
   @Override
@@ -72,9 +69,9 @@ public final class SimulatedDirectory implements Directory {
   public void renameFile(String sourceName, String targetName) throws IOException {
     SimulatedFile file = files.get(sourceName);
     if (file == null) {
-      throw isDamaged || isCacheFile(sourceName)
+      throw (isDamaged && !sourceName.endsWith(ReserveFiles.FREE_SUFFIX)) || isCacheFile(sourceName)
           ? new InjectedDiskFault("sourceName=" + sourceName + " was deleted")
-          : new FileNotFoundException("sourceName=" + sourceName);
+          : new NoSuchFileException(sourceName);
     }
     changeEntries(entries -> {
       entries.remove(sourceName);
@@ -98,28 +95,21 @@ public final class SimulatedDirectory implements Directory {
 
   @Override
   public long getFreeBytes() {
-    long freeBytes = Math.max(0, capacityBytes - getUsedBytes());
-    long freeInodeCount = Math.max(0, maxFileCount - files.size());
-    return freeInodeCount < MIN_FREE_INODE_COUNT
-        ? Math.min(freeBytes, freeInodeCount * BYTES_PER_INODE)
-        : freeBytes;
+    return Math.max(0, capacityBytes - getUsedBytes());
   }
 
   @Override
-  public long probeSpace(long sizeBytes) {
-    return Math.clamp(quotaBytes - getUsedBytes(), 0, sizeBytes);
-  }
-
-  @Override
-  public long getFileSystemId() {
-    return fileSystemId;
+  public void allocateFile(String name, long sizeBytes) throws IOException {
+    SimulatedFile file = findOrCreateFile(name);
+    checkSpace(sizeBytes - file.getSize());
+    file.allocate(Math.toIntExact(sizeBytes));
   }
 
   /** Puts {@code directories} on one file system of {@code capacityBytes}. */
   public static void shareFileSystem(List<SimulatedDirectory> directories, long capacityBytes) {
     for (SimulatedDirectory directory : directories) {
       directory.fileSystem = directories;
-      directory.fileSystemId = directories.getFirst().fileSystemId;
+
       directory.capacityBytes = capacityBytes;
     }
   }
@@ -173,12 +163,22 @@ public final class SimulatedDirectory implements Directory {
     }
   }
 
-  /** Lets another program fill the file system except for {@code freeBytes}. */
+  /** Leaves the node only {@code freeBytes}: another program also takes its pool of free files. */
   public void limitFreeBytes(long freeBytes) {
+    for (SimulatedDirectory directory : fileSystem) {
+      directory.files.keySet().removeIf(name -> name.endsWith(ReserveFiles.FREE_SUFFIX));
+      directory.unsyncedChanges.add(
+          entries -> entries.keySet().removeIf(name -> name.endsWith(ReserveFiles.FREE_SUFFIX)));
+    }
+    fillFileSystem(freeBytes);
+  }
+
+  /** Lets another program fill the file system except for {@code freeBytes}. */
+  public void fillFileSystem(long freeBytes) {
     capacityBytes = getUsedBytes() + freeBytes;
   }
 
-  /** Like {@link #limitFreeBytes}, but {@link #getFreeBytes} does not show a quota. */
+  /** Like {@link #fillFileSystem}, but {@link #getFreeBytes} does not show a quota. */
   public void setQuota(long freeBytes) {
     quotaBytes = getUsedBytes() + freeBytes;
   }
@@ -200,11 +200,6 @@ public final class SimulatedDirectory implements Directory {
     capacityBytes = UNLIMITED_BYTES;
     quotaBytes = UNLIMITED_BYTES;
     maxFileCount = Integer.MAX_VALUE;
-  }
-
-  /** Changes {@link #getFileSystemId}, as the host name of a container does. */
-  public void setFileSystemId(long fileSystemId) {
-    this.fileSystemId = fileSystemId;
   }
 
   /** Runs {@code action}, which must end the process, before the given later change or sync. */
@@ -293,7 +288,7 @@ public final class SimulatedDirectory implements Directory {
       return existingFile;
     }
     if (files.size() >= maxFileCount) {
-      throw new InjectedDiskFault("no inode left for name=" + name);
+      throw new OutOfSpaceException("no inode left for name=" + name);
     }
     var file = new SimulatedFile();
     changeEntries(entries -> entries.put(name, file));
@@ -322,6 +317,16 @@ public final class SimulatedDirectory implements Directory {
       simulation.writeTrace("damage file=" + name + " position=" + position);
       isDamaged |= !isCacheFile(name);
       damage.applyDamage(name, file, position);
+    }
+  }
+
+  private void checkSpace(long growthBytes) throws OutOfSpaceException {
+    long limitBytes = Math.min(capacityBytes, quotaBytes);
+    if (growthBytes > 0
+        && limitBytes != UNLIMITED_BYTES
+        && getUsedBytes() + growthBytes > limitBytes) {
+      simulation.countPath("disk_out_of_space_errors", 1);
+      throw new OutOfSpaceException("no space left for growthBytes=" + growthBytes);
     }
   }
 
@@ -373,24 +378,19 @@ public final class SimulatedDirectory implements Directory {
         simulation.countPath("disk_failed_reads", 1);
         throw new InjectedDiskFault("a sector from position=" + position + " on is unreadable");
       }
+      int startIndex = target.position();
       if (isCached) {
         file.read(target, Math.toIntExact(position));
       } else {
         file.readDevice(target, Math.toIntExact(position));
       }
+      file.readAllocatedZeros(target, Math.toIntExact(position) + target.position() - startIndex);
     }
 
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
       beginOperation();
-      long growthBytes = position + source.remaining() - file.getSize();
-      if (capacityBytes != UNLIMITED_BYTES && growthBytes > getFreeBytes()) {
-        simulation.countPath("disk_out_of_space_errors", 1);
-        throw new InjectedDiskFault("no space left for growthBytes=" + growthBytes);
-      }
-      if (quotaBytes != UNLIMITED_BYTES && getUsedBytes() + growthBytes > quotaBytes) {
-        throw new InjectedDiskFault("growthBytes=" + growthBytes + " exceeds the quota");
-      }
+      checkSpace(position + source.remaining() - file.getSize());
       file.write(source, Math.toIntExact(position));
     }
 

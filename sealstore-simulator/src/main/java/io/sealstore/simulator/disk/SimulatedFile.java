@@ -24,8 +24,17 @@ final class SimulatedFile {
   private int size;
   private int durableSize;
 
+  /** The size with the allocated zeros, which take no memory. */
+  private int allocatedSize;
+
+  private int durableAllocatedSize;
+
   int getSize() {
-    return size;
+    return Math.max(size, allocatedSize);
+  }
+
+  void allocate(int newSize) {
+    allocatedSize = Math.max(allocatedSize, newSize);
   }
 
   /** Returns the size without trailing zeros, which is where damage has an effect. */
@@ -46,6 +55,11 @@ final class SimulatedFile {
     if (position < size) {
       target.put(cachedBytes, position, Math.min(target.remaining(), size - position));
     }
+  }
+
+  /** Continues a read that has reached {@code position}. */
+  void readAllocatedZeros(ByteBuffer target, int position) {
+    target.put(new byte[Math.clamp(getSize() - position, 0, target.remaining())]);
   }
 
   /** Like a read with {@code O_DIRECT}, which first writes dirty pages to the device's cache. */
@@ -86,6 +100,7 @@ final class SimulatedFile {
     volatileSectors.andNot(dirtySectors);
     dirtySectors.clear();
     durableSize = size;
+    durableAllocatedSize = allocatedSize;
   }
 
   /** Like {@link #persistPartially}, but the device serves the new bytes until a power loss. */
@@ -120,6 +135,10 @@ final class SimulatedFile {
     if (size > durableSize && random.nextBoolean()) {
       durableSize = random.nextBoolean() ? size : random.nextInt(durableSize, size);
     }
+    if (random.nextBoolean()) {
+      allocatedSize = Math.min(allocatedSize, durableAllocatedSize);
+    }
+    durableAllocatedSize = allocatedSize;
     Arrays.fill(durableBytes, durableSize, durableBytes.length, (byte) 0);
     cachedBytes = durableBytes.clone();
     size = durableSize;
@@ -147,12 +166,14 @@ final class SimulatedFile {
     Arrays.fill(cachedBytes, newSize, cachedBytes.length, (byte) 0);
     Arrays.fill(durableBytes, newSize, durableBytes.length, (byte) 0);
     size = newSize;
+    allocatedSize = 0;
     durableSize = Math.min(durableSize, newSize);
   }
 
   SimulatedFile createCopy() {
     var copy = new SimulatedFile();
     copy.write(ByteBuffer.wrap(cachedBytes, 0, size), 0);
+    copy.allocatedSize = allocatedSize;
     copy.sync();
     return copy;
   }

@@ -68,13 +68,18 @@ final class MemoryDirectory implements Directory {
   }
 
   @Override
-  public long getFileSystemId() {
-    return System.identityHashCode(this);
+  public void allocateFile(String name, long sizeBytes) {
+    filesByName.computeIfAbsent(name, _ -> new MemoryFile()).extend(Math.toIntExact(sizeBytes));
   }
 
   private static final class MemoryFile implements DiskFile {
     private byte[] bytes = {};
     private int sizeBytes;
+
+    /** The new bytes take no memory until one is written. */
+    synchronized void extend(int newSizeBytes) {
+      sizeBytes = Math.max(sizeBytes, newSizeBytes);
+    }
 
     @Override
     public synchronized long getSize() {
@@ -84,6 +89,7 @@ final class MemoryDirectory implements Directory {
     @Override
     public synchronized void read(ByteBuffer target, long position) {
       if (position < sizeBytes) {
+        reserveMemory();
         target.put(bytes, (int) position, Math.min(target.remaining(), sizeBytes - (int) position));
       }
     }
@@ -91,11 +97,15 @@ final class MemoryDirectory implements Directory {
     @Override
     public synchronized void write(ByteBuffer source, long position) {
       sizeBytes = Math.max(sizeBytes, Math.toIntExact(position + source.remaining()));
+      reserveMemory();
+      source.get(bytes, (int) position, source.remaining());
+    }
+
+    private void reserveMemory() {
       if (sizeBytes > bytes.length) {
         int capacity = sizeBytes > MAX_SMALL_FILE_BYTES ? LARGE_FILE_BYTES : MAX_SMALL_FILE_BYTES;
         bytes = Arrays.copyOf(bytes, Math.max(sizeBytes, capacity));
       }
-      source.get(bytes, (int) position, source.remaining());
     }
 
     @Override

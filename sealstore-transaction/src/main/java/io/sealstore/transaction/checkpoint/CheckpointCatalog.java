@@ -127,6 +127,15 @@ final class CheckpointCatalog {
         .getValue();
   }
 
+  /**
+   * Returns the tables to which the base of all buckets moves next, or the base if it is the
+   * newest.
+   */
+  Checkpoint getNextBase() {
+    var next = tablesByStart.higherEntry(getLowestStartOffset(BucketRange.ALL));
+    return next == null ? getNewestTables() : next.getValue();
+  }
+
   Checkpoint getNewestTables() {
     return tablesByStart.lastEntry().getValue();
   }

@@ -31,6 +31,8 @@ record CheckpointPace(
   /** A first cycle follows no earlier one whose delay it could inherit. */
   private static final double FIRST_CYCLE_CAPACITY_SHARE = 0.89;
 
+  
+
   /** With the whole period of the tables, checkpoints would start during a bulk load. */
   private static final double MAX_FIRST_CYCLE_LEAD = 0.35;
 
@@ -67,12 +69,32 @@ record CheckpointPace(
 
   /** Returns the length of the log between {@code from} and {@code to} in cycles. */
   double countCycles(LogPoint from, LogPoint to) {
-    double logBytes = (double) (to.logBytes() - from.logBytes());
-    double diskBytes = logBytes + (double) (to.offset() - from.offset()) * entryOverheadBytes;
-    return Math.max(logBytes / cycleLogBytes, diskBytes / cycleDiskBytes);
+    return Math.max(
+        (to.logBytes() - from.logBytes()) / cycleLogBytes,
+        countDiskBytes(from, to) / cycleDiskBytes);
   }
 
   /**
+   * Returns the share of {@code capacityBytes} that the log above {@code base} will fill when this
+   * pace has rewritten {@code dueShare} of the slices, or 0 if none is due or no pace fits. It
+   * depends on the log and not on the disks' reports, which show a trim late.
+   */
+  double forecastFillShare(Checkpoint base, LogPoint now, double dueShare, long capacityBytes) {
+    double cycleBytes = Math.min(cycleLogBytes, cycleDiskBytes);
+    if (dueShare == 0 || MAX_REPLAYED_CYCLES * (cycleBytes + storedBytes) > FIRST_CYCLE_CAPACITY_SHARE * capacityBytes) {
+      return 0;
+    }
+var start =
+        new LogPoint(
+            base.getStartOffset(),
+            base.equals(Checkpoint.NONE) ? 0 : base.header().startLogBytes());
+    // A base from before a bulk load is followed by only one cycle of slices.
+    boolean isFirstCycle = start.logBytes() < checkpointBytes / 2;
+    double chunkBytes = (isFirstCycle ? 1 : MAX_REPLAYED_CYCLES) * storedBytes;
+    return (countDiskBytes(start, now) + dueShare * cycleBytes + chunkBytes) / capacityBytes;
+}
+
+/**
    * Returns how many cycles earlier the first one after a bulk load or an unpaced cycle starts. It
    * frees nothing before its end, so the log then holds two copies of every record.
    */
@@ -92,5 +114,10 @@ record CheckpointPace(
             ? Math.min(checkpointBytes, now.logBytes())
             : checkpoint.header().startLogBytes();
     return countCycles(new LogPoint(checkpoint.getStartOffset(), startLogBytes), now);
+  }
+
+  private double countDiskBytes(LogPoint from, LogPoint to) {
+    return (to.logBytes() - from.logBytes())
+        + (double) (to.offset() - from.offset()) * entryOverheadBytes;
   }
 }

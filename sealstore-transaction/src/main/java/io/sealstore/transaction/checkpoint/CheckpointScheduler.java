@@ -51,6 +51,14 @@ final class CheckpointScheduler {
   private static final double SPEEDUP_PER_LATE_CYCLE = 0.2;
   private static final double MAX_SPEEDUP = 4;
 
+  /** If the log will fill this share of the disks before its next trim, the slices are late. */
+  private static final double LATE_FILL_SHARE = 0.9;
+
+  private static final double LATE_DISK_SPEEDUP = 1.2;
+
+  /** From this share on, gateways refuse more and more commits. */
+  private static final double SLOWDOWN_FILL_SHARE = 0.93;
+
   private final NodeContext context;
   private final CheckpointSettings settings;
   private final BucketRange buckets;
@@ -176,11 +184,18 @@ final class CheckpointScheduler {
     pressureOffset =
         diskPressure.needsCheckpoint() ? Math.min(pressureOffset, now.offset()) : Long.MAX_VALUE;
     boolean isUrgent = requestOffset > baseStartOffset || diskPressure.needsCheckpoint();
-    for (CheckpointStream stream : streams) {
+    double fillShare = isUrgent || !isPaced() ? 0 : forecastFillShare(now);
+    
+    double slowdown = Math.clamp((fillShare - SLOWDOWN_FILL_SHARE) / (1 - SLOWDOWN_FILL_SHARE), 0, 1);
+    context.health().slowdownPercent = (int) (100 * slowdown);
+    // The pace follows the batches, so it rises as far as those are refused.
+    double diskSpeedup = fillShare < LATE_FILL_SHARE ? 1 : LATE_DISK_SPEEDUP / Math.max(1 - slowdown, 1 / MAX_SPEEDUP);
+for (CheckpointStream stream : streams) {
       if (stream.holdsTables()) {
         checkTables(stream, now, isUrgent);
       } else {
-        checkSlices(stream, now, isUrgent);
+        checkSlices(
+            stream, now, isUrgent || slowdown == 1, diskSpeedup);
       }
     }
   }
@@ -222,12 +237,16 @@ final class CheckpointScheduler {
   }
 
   /** A slice is rewritten only if the trim gains by it: if tables have started after it. */
-  private void checkSlices(CheckpointStream stream, LogPoint now, boolean isUrgent) {
+  private void checkSlices(
+      CheckpointStream stream, LogPoint now, boolean isUrgent, double diskSpeedup) {
     CheckpointedState state = currentState.get();
     BucketRange range = stream.getBuckets();
     long rangeBytes = state.estimateRecordBytes(range);
-    double speedup = computeSpeedup(pace.computeAge(catalog.getBase(range), now));
-    stream.setRate(createRate((double) rangeBytes, speedup, isRestoreLate(range, now), isUrgent));
+
+    double speedup =
+        Math.max(diskSpeedup, computeSpeedup(pace.computeAge(catalog.getBase(range), now)));
+    boolean isLate = diskSpeedup > 1 || isRestoreLate(range, now);
+    stream.setRate(createRate((double) rangeBytes, speedup, isLate, isUrgent));
     List<Source> sources = catalog.listSources(range);
     Comparator<Source> byStart = Comparator.comparingLong(Source::getStartOffset);
     Source oldest = sources.stream().min(byStart).orElseThrow();
@@ -322,6 +341,21 @@ final class CheckpointScheduler {
         .flatMapToDouble(stream -> stream.getCompressionRatio().stream())
         .max()
         .orElse(1);
+  }
+
+  /** Returns the share of the disks' capacity that the log will fill at its next trim. */
+  private double forecastFillShare(LogPoint now) {
+    long tablesOffset = catalog.getNextBase().getStartOffset();
+    int dueBucketCount =
+        catalog.listSources(BucketRange.ALL).stream()
+            .filter(source -> source.getStartOffset() < tablesOffset)
+            .mapToInt(source -> source.buckets().getBucketCount())
+            .sum();
+    return pace.forecastFillShare(
+        catalog.getBase(BucketRange.ALL),
+        now,
+        (double) dueBucketCount / BucketRange.BUCKET_COUNT,
+        diskPressure.getBudget().capacityBytes());
   }
 
   private static double computeSpeedup(double replayedCycles) {

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class CheckpointPaceTest {
   private static final long GIGABYTE = 1_000_000_000;
   private static final LogPoint ORIGIN = new LogPoint(0, 0);
-  private static final DiskBudget SMALL_DISKS = new DiskBudget(16 * GIGABYTE, 0, 0, 4096);
+  private static final DiskBudget SMALL_DISKS =
+      new DiskBudget(16 * GIGABYTE, 0, 0, 4096, 0, new long[0]);
 
   @Test
   void boundsReplayOfRestart() {

@@ -7,7 +7,7 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.IncompatibleDiskException;
-import io.sealstore.log.disk.ReserveFile;
+import io.sealstore.log.disk.ReserveFiles;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
@@ -30,11 +30,9 @@ public final class AcceptorStore {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptorStore.class);
 
   /** Holds the state of a usual cluster. One with thousands of no-ops needs more free space. */
-  private static final ReserveFile RESERVE_FILE =
-      new ReserveFile("layout.reserve", 32 << 10, /* emptyFileCount= */ 0);
+  private static final int RESERVE_BYTES = 32 << 10;
 
-  /** The file system rounds a file up to whole blocks. */
-  private static final int BLOCK_BYTES = 4 << 10;
+  private static final String RESERVE_NAME = "layout" + ReserveFiles.RESERVE_SUFFIX;
 
   private final NodeContext context;
   private final Disk disk;
@@ -146,15 +144,14 @@ public final class AcceptorStore {
   }
 
   private void writeState(AcceptorState snapshot, Consumer<AcceptorState> onDurable) {
-    long requiredBytes = file.computeSizeBytes(snapshot) + BLOCK_BYTES;
+
     disk.submit(
         Disk.Queue.LAYOUT,
-        directory -> tryWriteFile(directory, snapshot, requiredBytes),
+        directory -> tryWriteFile(directory, snapshot),
         isWritten -> {
           if (!isWritten && !context.health().isLayoutDiskFull) {
             LOG.error(
-                "The disk is full. This layout server does not vote until it has freeBytes={}",
-                requiredBytes);
+                "The disk is full. This layout server does not vote until it can write file=layout");
           }
           context.health().isLayoutDiskFull = !isWritten;
           if (isWritten) {
@@ -168,16 +165,11 @@ public final class AcceptorStore {
   }
 
   /** The write frees the previous file, so the reserve can be taken back for the next one. */
-  private boolean tryWriteFile(Directory directory, AcceptorState snapshot, long requiredBytes)
-      throws IOException {
-    RESERVE_FILE.releaseIfExhausted(directory);
-    if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
+  private boolean tryWriteFile(Directory directory, AcceptorState snapshot) throws IOException {
+    if (!file.tryWrite(directory, snapshot)) {
       return false;
     }
-    file.write(directory, snapshot);
-    if (directory.measureFreeBytes(RESERVE_FILE.sizeBytes()) >= RESERVE_FILE.sizeBytes()) {
-      RESERVE_FILE.allocateSpace(directory);
-    }
+    var _ = ReserveFiles.tryAllocateFile(directory, RESERVE_NAME, RESERVE_BYTES);
     return true;
   }
 

@@ -1,11 +1,11 @@
 package io.sealstore.log.layout.status;
 
 import io.sealstore.log.layout.cluster.ClusterView;
-import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.DiskSpace;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
@@ -13,21 +13,31 @@ import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Tells storage nodes how much space the next checkpoints need, and readers how much log the disks
- * can hold. Only the layout servers hear from both.
+ * Tells storage nodes how much space the next checkpoints need, and readers and gateways how much
+ * log the disks can hold. Only the layout servers hear from both.
  */
 public final class DiskBudgetReporter {
+  /** Trims free whole files, so smaller differences between stripes say nothing. */
+  private static final int IMBALANCE_DIVISOR = 32;
+
+  private static final int FILTERED_UPDATE_COUNT = 4;
+
   private final ClusterView cluster;
   private final NodeMonitor monitor;
-  private final Map<Long, Set<String>> replicaIdsByFileSystem = new HashMap<>();
+
   private final Set<String> informedNodeIds = new HashSet<>();
 
   /** The last size that each shard has reported, and the sizes since the last update. */
@@ -35,7 +45,9 @@ public final class DiskBudgetReporter {
 
   private final Map<Integer, Long> recentBytesByShard = new TreeMap<>();
 
+  private final Deque<Long> recentCapacities = new ArrayDeque<>();
   private boolean hasCurrentSizes;
+  private int recentSlowdownPercent;
   private DiskBudget budget = DiskBudget.UNLIMITED;
 
   public DiskBudgetReporter(Environment environment, ClusterView cluster, NodeMonitor monitor) {
@@ -50,54 +62,82 @@ public final class DiskBudgetReporter {
     if (node != null && heartbeat.health().reader().checkpointBytes() > 0) {
       recentBytesByShard.merge(
           node.shard(), heartbeat.health().reader().checkpointBytes(), Math::max);
+      recentSlowdownPercent =
+          Math.max(recentSlowdownPercent, heartbeat.health().reader().slowdownPercent());
     }
     // A server that has yet to hear from the replicas must not contradict the others.
-    if (node == null || replicaIdsByFileSystem.isEmpty() || !informedNodeIds.add(node.id())) {
+    if (node == null
+        || budget.capacityBytes() == Long.MAX_VALUE
+        || !informedNodeIds.add(node.id())) {
       return;
     }
-    if (node.hasRole(Role.READER)) {
+    if (node.hasRole(Role.READER) || node.hasRole(Role.GATEWAY)) {
       sender.send(budget);
     }
-    if (node.hasRole(Role.STORAGE)) {
-      Set<String> replicaIds =
-          replicaIdsByFileSystem.getOrDefault(
-              heartbeat.health().storage().disk().fileSystemId(), Set.of());
-      // A spare is judged by the share that it would have in addition to the replicas.
-      int shareCount = replicaIds.size() + (replicaIds.contains(node.id()) ? 0 : 1);
-      long stripeBytes = budget.checkpointBytes() / cluster.getLayout().stripes().size();
-      sender.send(
-          new DiskReserve(hasCurrentSizes ? stripeBytes : DiskReserve.UNKNOWN_BYTES, shareCount));
+    if (node.hasRole(Role.STORAGE) && hasCurrentSizes) {
+      sender.send(new DiskReserve(budget.checkpointBytes() / cluster.getLayout().stripes().size()));
     }
   }
 
   private void updateBudget() {
     informedNodeIds.clear();
-    replicaIdsByFileSystem.clear();
+
     long capacityBytes = Long.MAX_VALUE;
-    long headroomBytes = Long.MAX_VALUE;
     int overheadBytes = 0;
-    int stripeCount = cluster.getLayout().stripes().size();
-    for (Member replica : Membership.of(cluster.getLayout()).getReplicas()) {
-      DiskSpace disk = monitor.getHealth(replica.nodeId()).storage().disk();
-      if (monitor.isUp(replica) && !disk.equals(DiskSpace.UNKNOWN)) {
-        replicaIdsByFileSystem
-            .computeIfAbsent(disk.fileSystemId(), _ -> new HashSet<>())
-            .add(replica.nodeId());
-        overheadBytes = Math.max(overheadBytes, disk.entryOverheadBytes());
-        headroomBytes =
-            Math.min(headroomBytes, stripeCount * (disk.capacityBytes() - disk.storedBytes()));
+    List<Group> stripes = cluster.getLayout().stripes();
+    long[] headroomBytes = new long[stripes.size()];
+    Arrays.fill(headroomBytes, Long.MAX_VALUE);
+    for (int index = 0; index < stripes.size(); index++) {
+      for (Member replica : stripes.get(index).members()) {
+        DiskSpace disk = monitor.getHealth(replica.nodeId()).storage().disk();
+        if (monitor.isUp(replica) && !disk.equals(DiskSpace.UNKNOWN)) {
+          // Entries are spread evenly, so the smallest disk limits every stripe.
+          capacityBytes = Math.min(capacityBytes, stripes.size() * disk.capacityBytes());
+          overheadBytes = Math.max(overheadBytes, disk.entryOverheadBytes());
+          headroomBytes[index] =
+              Math.min(
+                  headroomBytes[index],
+                  stripes.size() * (disk.capacityBytes() - disk.storedBytes()));
+        }
       }
     }
-    // Entries are spread evenly, so the smallest disk limits every stripe. Replicas on one file
-    // system keep different numbers of trimmed files, so only the mean of their shares is steady.
-    for (Set<String> replicaIds : replicaIdsByFileSystem.values()) {
-      long sumBytes =
-          replicaIds.stream()
-              .mapToLong(id -> monitor.getHealth(id).storage().disk().capacityBytes())
-              .sum();
-      capacityBytes = Math.min(capacityBytes, stripeCount * sumBytes / replicaIds.size());
+    budget =
+        new DiskBudget(
+            filterCapacity(capacityBytes),
+            LongStream.of(headroomBytes).min().orElse(Long.MAX_VALUE),
+            updateCheckpointBytes(),
+            overheadBytes,
+            recentSlowdownPercent,
+            selectFullerStripes(headroomBytes, capacityBytes));
+    recentSlowdownPercent = 0;
+  }
+
+  /** Compares with the median, so at most half of the stripes move entries to the others. */
+  private static long[] selectFullerStripes(long[] headroomBytes, long capacityBytes) {
+    long medianBytes =
+        LongStream.of(headroomBytes).sorted().skip(headroomBytes.length / 2).findFirst().orElse(0);
+    // A stripe without a report has no median to offer, and a nearly empty disk needs no relief.
+    long limitBytes =
+        medianBytes == Long.MAX_VALUE
+            ? Long.MIN_VALUE
+            : Math.min(medianBytes, capacityBytes) - capacityBytes / IMBALANCE_DIVISOR;
+    return IntStream.range(0, headroomBytes.length)
+        .filter(index -> headroomBytes[index] < limitBytes)
+        .asLongStream()
+        .toArray();
+  }
+
+  /**
+   * Replicas that share a file system delete trimmed files at different moments, and the first then
+   * seems smaller. So a capacity must have fallen for several updates.
+   */
+  private long filterCapacity(long capacityBytes) {
+    recentCapacities.removeIf(sizeBytes -> sizeBytes == Long.MAX_VALUE);
+    recentCapacities.addLast(capacityBytes);
+    if (recentCapacities.size() > FILTERED_UPDATE_COUNT) {
+      recentCapacities.removeFirst();
     }
-    budget = new DiskBudget(capacityBytes, headroomBytes, updateCheckpointBytes(), overheadBytes);
+    return Collections.max(recentCapacities);
   }
 
   private long updateCheckpointBytes() {

@@ -3,6 +3,7 @@ package io.sealstore.log.storage.file;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.Envelope;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import io.sealstore.protocol.runtime.DetectionTiming;
@@ -13,19 +14,21 @@ import io.sealstore.protocol.runtime.Environment;
  * entry since if reports have stopped. It is kept on disk, because after a restart of all nodes
  * commits arrive long before a reader knows the size.
  */
-final class CheckpointReserve {
-  private static final int FORMAT_VERSION = 1;
+public final class CheckpointReserve {
+  private static final int FORMAT_VERSION = 2;
 
   /** The file is rewritten when the size has changed by this part. */
   private static final int SAVE_DIVISOR = 32;
 
+  /** The file of format version 1. */
+  public record Version1(long checkpointBytes, int shareCount) {}
+
   private final Environment environment;
   private final Disk disk;
   private final StateFile<DiskReserve> file;
-  private DiskReserve saved = new DiskReserve(0, 1);
+  private DiskReserve saved = new DiskReserve(0);
   private boolean isSaving;
   private long reportedBytes;
-  private int shareCount = 1;
 
   private long bytesSinceReport;
 
@@ -39,7 +42,11 @@ final class CheckpointReserve {
     this.reportExpiryNanos = environment.getNanoTime();
     this.disk = disk;
     this.file =
-        new StateFile<>("storage.budget", DiskReserve.class, FORMAT_VERSION, DiskOwner.of(context));
+        new StateFile<>(
+            "storage.budget",
+            new Envelope<>(DiskReserve.class, FORMAT_VERSION, DiskOwner.of(context))
+                .withEarlierVersion(
+                    1, Version1.class, old -> new DiskReserve(old.checkpointBytes())));
     environment.addMessageHandler(DiskReserve.class, (_, report) -> handleReport(report));
   }
 
@@ -50,7 +57,7 @@ final class CheckpointReserve {
         stored -> {
           saved = stored.orElse(saved);
           reportedBytes = Math.max(reportedBytes, saved.checkpointBytes());
-          shareCount = Math.max(shareCount, saved.shareCount());
+
           onLoaded.run();
         });
   }
@@ -60,22 +67,14 @@ final class CheckpointReserve {
     return reportedBytes + (isCurrent ? trendBytes : Math.max(trendBytes, bytesSinceReport));
   }
 
-  /** Returns the number of replicas on this node's file system. */
-  int getShareCount() {
-    return shareCount;
-  }
-
   void recordAppend(long sizeBytes) {
     bytesSinceReport += sizeBytes;
   }
 
-  /** The file system must have space for the file. */
   void saveIfChanged() {
-    var current = new DiskReserve(getCheckpointBytes(), shareCount);
+    var current = new DiskReserve(getCheckpointBytes());
     long changeBytes = Math.abs(current.checkpointBytes() - saved.checkpointBytes());
-    if (isSaving
-        || (changeBytes <= saved.checkpointBytes() / SAVE_DIVISOR
-            && shareCount == saved.shareCount())) {
+    if (isSaving || changeBytes <= saved.checkpointBytes() / SAVE_DIVISOR) {
       return;
     }
     isSaving = true;
@@ -91,16 +90,10 @@ final class CheckpointReserve {
         });
   }
 
-  /** While the cluster starts, a layout server may not have heard from every replica either. */
   private void handleReport(DiskReserve report) {
-    if (report.checkpointBytes() == DiskReserve.UNKNOWN_BYTES) {
-      shareCount = Math.max(shareCount, report.shareCount());
-    } else {
-      shareCount = report.shareCount();
-      reportExpiryNanos = environment.getNanoTime() + DetectionTiming.REPORT_EXPIRY_NANOS;
-      trendBytes = 2 * Math.clamp(report.checkpointBytes() - reportedBytes, 0, bytesSinceReport);
-      reportedBytes = report.checkpointBytes();
-      bytesSinceReport = 0;
-    }
+    reportExpiryNanos = environment.getNanoTime() + DetectionTiming.REPORT_EXPIRY_NANOS;
+    trendBytes = 2 * Math.clamp(report.checkpointBytes() - reportedBytes, 0, bytesSinceReport);
+    reportedBytes = report.checkpointBytes();
+    bytesSinceReport = 0;
   }
 }

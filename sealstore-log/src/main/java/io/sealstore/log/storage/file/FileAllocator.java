@@ -5,6 +5,8 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.OutOfSpaceException;
+import io.sealstore.log.disk.ReserveFiles;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.io.IOException;
@@ -29,6 +31,8 @@ final class FileAllocator {
   /** A durable, listed log file without records, and the size at which it counts as full. */
   record EmptyFile(LogFile file, long capacityBytes) {}
 
+  private record CreatedFile(FilePool.Source source, long sizeBytes) {}
+
   private final Environment environment;
   private final DiskOwner owner;
   private final Disk disk;
@@ -36,6 +40,7 @@ final class FileAllocator {
   private final StateStore state;
   private final FileCatalog catalog;
   private final SpaceMonitor space;
+  private final FilePool pool;
   private final byte[] zeros;
   private final Counter recycleCount;
   private final Counter zeroBytes;
@@ -52,6 +57,7 @@ final class FileAllocator {
       StateStore state,
       FileCatalog catalog,
       SpaceMonitor space,
+      FilePool pool,
       long nextFileNumber) {
     this.environment = context.environment();
     this.owner = DiskOwner.of(context);
@@ -60,6 +66,7 @@ final class FileAllocator {
     this.state = state;
     this.catalog = catalog;
     this.space = space;
+    this.pool = pool;
     this.nextFileNumber = nextFileNumber;
     this.zeros = new byte[settings.chunkBytes()];
     this.recycleCount =
@@ -80,7 +87,7 @@ final class FileAllocator {
       return null;
     }
     nextFile = null;
-    space.recordFileSwitch();
+
     double elapsedSeconds = (environment.getNanoTime() - lastTakeNanos) / 1e9;
     isLogBusy = file.capacityBytes() > MAX_FILLED_BYTES_PER_SECOND * elapsedSeconds;
     lastTakeNanos = environment.getNanoTime();
@@ -94,45 +101,44 @@ final class FileAllocator {
 
   private void prepareFile(long capacityBytes, Runnable onReady) {
     var file = new LogFile(nextFileNumber++, environment.getRandom().nextLong(1, Long.MAX_VALUE));
-    LogFile recycledFile = catalog.takeRecyclableFile();
-    if (recycledFile != null) {
-      recycleCount.increment();
-    }
-    long minCapacityBytes = recycledFile == null ? capacityBytes : space.getMaxFileBytes();
+    catalog.expectOpenFile();
     disk.submit(
         Disk.Queue.BACKGROUND,
-        directory -> createFile(directory, file, recycledFile),
-        sizeBytes ->
-            state.updateState(
-                old -> old.withFiles(old.files().withUnfinishedFile(file)),
-                () -> {
-                  // Only a truncated file ends within a block.
-                  long allocatedBytes = sizeBytes - sizeBytes % settings.blockBytes();
-                  // A recycled file keeps its size, so a lower capacity would waste the rest.
-                  var emptyFile =
-                      new EmptyFile(
-                          file,
-                          Math.clamp(allocatedBytes, minCapacityBytes, settings.maxFileBytes()));
-                  nextFile = emptyFile;
-                  onReady.run();
-                  fillChunk(emptyFile, allocatedBytes);
-                }));
+        directory -> createFile(directory, file, capacityBytes),
+        created -> {
+          catalog.addOpenFile(file, created.sizeBytes());
+          recycleCount.add(created.source() == FilePool.Source.TRIMMED ? 1 : 0);
+          state.updateState(
+              old -> old.withFiles(old.files().withUnfinishedFile(file)),
+              () -> offerFile(file, created, onReady));
+        });
   }
 
-  private long createFile(Directory directory, LogFile file, @Nullable LogFile recycledFile)
-      throws IOException {
-    if (recycledFile != null) {
-      // The recycled file may have been deleted by mistake, in which case this creates it.
-      directory.openFile(recycledFile.getName()).close();
-      directory.renameFile(recycledFile.getName(), file.getName());
-      directory.deleteFile(recycledFile.getIndexName());
+  private void offerFile(LogFile file, CreatedFile created, Runnable onReady) {
+    long allocatedBytes = created.sizeBytes() - created.sizeBytes() % settings.blockBytes();
+    var emptyFile = new EmptyFile(file, Math.max(allocatedBytes, settings.minFileBytes()));
+    nextFile = emptyFile;
+    onReady.run();
+    if (created.source() == FilePool.Source.BLANK) {
+      fillChunk(emptyFile, LogFile.HEADER_BYTES);
     }
+  }
+
+  private CreatedFile createFile(Directory directory, LogFile file, long capacityBytes)
+      throws IOException {
+    FilePool.Source source = pool.takeFile(directory, file.getName(), capacityBytes);
+    byte[] header = LogFile.createHeaderEnvelope(owner).encode(new LogFile.Header());
+    ReserveFiles.runWrite(
+        directory,
+        () -> {
+          try (DiskFile handle = directory.openFile(file.getName())) {
+            handle.write(ByteBuffer.allocate(LogFile.HEADER_BYTES).put(header).clear(), 0);
+            handle.sync();
+          }
+        });
+    directory.sync();
     try (DiskFile handle = directory.openFile(file.getName())) {
-      byte[] header = LogFile.createHeaderEnvelope(owner).encode(new LogFile.Header());
-      handle.write(ByteBuffer.allocate(LogFile.HEADER_BYTES).put(header).clear(), 0);
-      handle.sync();
-      directory.sync();
-      return handle.getSize();
+      return new CreatedFile(source, handle.getSize());
     }
   }
 
@@ -140,13 +146,13 @@ final class FileAllocator {
     if (!file.equals(nextFile)) {
       return;
     }
-    space.setNextFileBytes(Math.min(position, file.capacityBytes()));
+
     int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
-    if (size <= 0 || isLogBusy || !space.hasSurplusSpace()) {
+    if (size <= 0 || isLogBusy) {
       return;
     }
     isFilling = true;
-    space.recordUsage(size);
+
     zeroBytes.add(size);
     long startNanos = environment.getNanoTime();
     disk.submit(
@@ -158,6 +164,9 @@ final class FileAllocator {
             if (position + size == file.capacityBytes()) {
               handle.sync();
             }
+          } catch (OutOfSpaceException _) {
+            // A file system that copies on write gains nothing from zeros.
+            return file.capacityBytes();
           }
           return position + size;
         },

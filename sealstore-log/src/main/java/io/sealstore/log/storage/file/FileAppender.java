@@ -4,6 +4,7 @@ import static io.sealstore.log.disk.Directory.BLOCK_BYTES;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.ReserveFiles;
 import io.sealstore.protocol.log.Entries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +62,9 @@ final class FileAppender {
   List<Group> writeGroups(Directory directory) throws IOException {
     List<Group> groups = new ArrayList<>();
     for (Map.Entry<LogFile, List<LogRecord>> waiting : takeRecords().entrySet()) {
-      groups.add(writeGroup(directory, waiting.getKey(), waiting.getValue()));
+      ReserveFiles.runWrite(
+          directory, () -> groups.add(writeGroup(directory, waiting.getKey(), waiting.getValue())));
+      progressFile.writeSummary(directory, Objects.requireNonNull(openFile).summary());
     }
     return groups;
   }
@@ -74,6 +78,8 @@ final class FileAppender {
   private Group writeGroup(Directory directory, LogFile file, List<LogRecord> records)
       throws IOException {
     OpenFile target = switchFile(directory, file);
+    openFile = target;
+    buffer.clear();
     DiskFile handle = target.handle();
     FileSummary summary = target.summary();
     bufferPosition = Math.ceilDiv(summary.endPosition(), blockBytes) * blockBytes;
@@ -88,7 +94,7 @@ final class FileAppender {
     writeBuffer(handle);
     handle.sync();
     openFile = new OpenFile(handle, summary);
-    progressFile.writeSummary(directory, summary);
+
     return group;
   }
 

@@ -7,96 +7,126 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * The finished log files. Trimmed ones are kept for recycling while the log fills files, because a
+ * The untrimmed log files and their sizes. Trimmed ones go to the {@link FilePool}, because a
  * deletion can delay the fsyncs of commits by tens of milliseconds.
  */
 final class FileCatalog {
   private static final long RECYCLING_WINDOW_NANOS = 2 * Timing.SETTLING_TIME_NANOS;
 
+  private static final class OpenFile {
+    long allocatedBytes;
+    long endPosition = LogFile.HEADER_BYTES;
+  }
+
   private final NodeContext context;
   private final Disk disk;
-  private final FileSettings settings;
-  private final StateStore state;
-  private final List<FileSummary> files;
-  private final Deque<FileSummary> recyclableFiles = new ArrayDeque<>();
-  private final Counter deletionCount;
-  private long storedBytes;
-  private long trimmedBytes;
-  private long unmeasuredDeletedBytes;
-  private int recentFileCount;
 
-  FileCatalog(NodeContext context, Disk disk, FileSettings settings, StateStore state) {
+  private final StateStore state;
+  private final FilePool pool;
+  private final List<FileSummary> files;
+  private final Map<LogFile, OpenFile> openFiles = new HashMap<>();
+  private final Counter deletionCount;
+
+  /** The size of the records in all untrimmed files. */
+  private long storedBytes;
+
+  /** The size of the trimmed files that have not reached the pool yet. */
+  private long trimmedBytes;
+
+  private int recentFileCount;
+  private int transferCount;
+  private long maxFileBytes;
+
+  FileCatalog(NodeContext context, Disk disk, StateStore state, FilePool pool) {
     this.context = context;
     this.disk = disk;
-    this.settings = settings;
+
     this.state = state;
+    this.pool = pool;
     this.files = new ArrayList<>(state.getDurableState().files().finishedFiles());
     this.storedBytes = files.stream().mapToLong(FileSummary::endPosition).sum();
     this.deletionCount =
-        context.environment().getMetrics().getCounter("storage_deleted_files", "Deleted log files");
+        context
+            .environment()
+            .getMetrics()
+            .getCounter("storage_deleted_files", "Trimmed files that were not reused");
   }
 
   long getStoredBytes() {
     return storedBytes;
   }
 
-  /** Returns the size of the finished files that exist, trimmed or not. */
+  /** Returns the space of all log files outside the pool. */
   long getFileBytes() {
-    return storedBytes + trimmedBytes;
+    return storedBytes
+        + trimmedBytes
+        + openFiles.values().stream()
+            .mapToLong(file -> Math.max(0, file.allocatedBytes - file.endPosition))
+            .sum();
   }
 
-  /** Returns the size of the unreused trimmed files that the last measurement counted as used. */
-  long getTrimmedBytes() {
-    return trimmedBytes + unmeasuredDeletedBytes;
+  /** Returns whether the log has recently finished a file, and so will reuse trimmed ones. */
+  boolean isFillingFiles() {
+    return recentFileCount > 0;
   }
 
-  /** Called with each measurement of the free space, which shares the queue of the deletions. */
-  void recordMeasurement() {
-    unmeasuredDeletedBytes = 0;
+  /** Files below half of {@code sizeBytes} are deleted instead of reused. */
+  void setMaxFileBytes(long sizeBytes) {
+    maxFileBytes = sizeBytes;
+  }
+
+  /** Returns whether a queued task may move a file to or from the pool. */
+  boolean hasPendingTransfer() {
+    return transferCount > 0;
+  }
+
+  /** Called when a task is submitted that {@link #addOpenFile} will follow. */
+  void expectOpenFile() {
+    transferCount++;
+  }
+
+  /** Called when the task that has created {@code file} completes. */
+  void addOpenFile(LogFile file, long allocatedBytes) {
+    transferCount--;
+    var openFile = new OpenFile();
+    openFile.allocatedBytes = allocatedBytes;
+    openFiles.put(file, openFile);
+    storedBytes += openFile.endPosition;
+  }
+
+  /** Counts the records of an open file that have become durable. */
+  void recordGrowth(FileSummary summary) {
+    OpenFile openFile = Objects.requireNonNull(openFiles.get(summary.file()));
+    storedBytes += summary.endPosition() - openFile.endPosition;
+    openFile.endPosition = summary.endPosition();
   }
 
   /** Takes over a file, whose records are all durable, from the writer. */
-  void addFile(FileIndex fileIndex) {
+  void finishFile(FileIndex fileIndex) {
     FileSummary summary = fileIndex.getSummary();
+    openFiles.remove(summary.file());
     // The progress file holds this summary until the next file is listed.
     state.stageUpdate(old -> old.withFiles(old.files().withFinishedFile(summary)));
     DiskOwner owner = DiskOwner.of(context);
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> {
-          fileIndex.write(directory, owner);
+          fileIndex.writeIfSpaceAllows(directory, owner);
           return summary;
         },
         finishedFile -> {
           files.add(finishedFile);
-          storedBytes += finishedFile.endPosition();
           retireTrimmedFiles();
         });
     recentFileCount++;
-    context
-        .environment()
-        .schedule(
-            RECYCLING_WINDOW_NANOS,
-            () -> {
-              recentFileCount--;
-              deleteRecyclableFilesIfIdle();
-            });
-  }
-
-  @Nullable LogFile takeRecyclableFile() {
-    FileSummary file = recyclableFiles.poll();
-    if (file == null) {
-      return null;
-    }
-    trimmedBytes -= file.endPosition();
-    return file.file();
+    context.environment().schedule(RECYCLING_WINDOW_NANOS, () -> recentFileCount--);
   }
 
   /** Retires the files whose records are all below the durable trim offset. */
@@ -118,18 +148,6 @@ final class FileCatalog {
         () -> disk.submit(Disk.Queue.READ, _ -> trimmedFiles, this::releaseFiles));
   }
 
-  void deleteRecyclableFiles() {
-    while (!recyclableFiles.isEmpty()) {
-      deleteFile(recyclableFiles.remove());
-    }
-  }
-
-  private void deleteRecyclableFilesIfIdle() {
-    if (recentFileCount == 0) {
-      deleteRecyclableFiles();
-    }
-  }
-
   private void releaseFiles(List<FileSummary> trimmedFiles) {
     StorageState durable = state.getDurableState();
     for (FileSummary file : trimmedFiles) {
@@ -139,28 +157,23 @@ final class FileCatalog {
           "file=%s is released, but is listed or exceeds durable trimOffset=%s",
           file,
           durable.trimOffset());
-      if (file.endPosition() >= settings.maxFileBytes() / 2) {
-        recyclableFiles.add(file);
-      } else {
-        deleteFile(file);
-      }
+      moveToPool(file);
     }
-    deleteRecyclableFilesIfIdle();
   }
 
-  private void deleteFile(FileSummary trimmedFile) {
-    LogFile file = trimmedFile.file();
+  private void moveToPool(FileSummary file) {
+
+    boolean isReusable = isFillingFiles() && file.endPosition() >= maxFileBytes / 2;
+
+    transferCount++;
+
     disk.submit(
         Disk.Queue.BACKGROUND,
-        directory -> {
-          directory.deleteFile(file.getName());
-          directory.deleteFile(file.getIndexName());
-          return file;
-        },
-        _ -> {
-          deletionCount.increment();
-          trimmedBytes -= trimmedFile.endPosition();
-          unmeasuredDeletedBytes += trimmedFile.endPosition();
+        directory -> pool.tryAddTrimmedFile(directory, file.file(), isReusable),
+        isKept -> {
+          transferCount--;
+          deletionCount.add(isKept ? 0 : 1);
+          trimmedBytes -= file.endPosition();
         });
   }
 }

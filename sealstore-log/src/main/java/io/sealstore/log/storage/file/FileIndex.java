@@ -4,6 +4,7 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
+import io.sealstore.log.disk.OutOfSpaceException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -40,7 +41,7 @@ public final class FileIndex {
   }
 
   /** Stores this index. Every record in it must already be durable. */
-  void write(Directory directory, DiskOwner owner) throws IOException {
+  void writeIfSpaceAllows(Directory directory, DiskOwner owner) throws IOException {
     byte[] contents = createEnvelope(owner).encode(new Stored(Arrays.copyOf(fields, fieldCount)));
     String name = summary.file().getIndexName();
     // A partial write to an unreadable block would fail at every start.
@@ -48,6 +49,8 @@ public final class FileIndex {
     try (DiskFile handle = directory.openFile(name)) {
       handle.write(ByteBuffer.wrap(contents), 0);
       handle.sync();
+    } catch (OutOfSpaceException _) {
+      directory.deleteFile(name);
     }
   }
 

@@ -48,7 +48,7 @@ public final class LocalLog {
     Metrics metrics = context.environment().getMetrics();
     metrics.setGauge(
         "storage_log_bytes", "Size of the records in untrimmed log files", this::getStoredBytes);
-    metrics.setGauge("storage_backlog_bytes", "Bytes that await an fsync", writer::getBacklogBytes);
+    metrics.setGauge("storage_backlog_bytes", "Bytes that await an fsync", space::getBacklogBytes);
     metrics.setGauge("storage_trim_offset", "Lower offsets are trimmed", index::getTrimOffset);
     metrics.setGauge("storage_disk_full", "1 if out of space", () -> space.isDiskFull() ? 1 : 0);
     context.environment().scheduleRepeatedly(StateFile.REWRITE_INTERVAL_NANOS, this::rewriteState);
@@ -64,8 +64,7 @@ public final class LocalLog {
     var acceptsReadErrors = new AtomicBoolean();
     disk.submit(
         Disk.Queue.STORAGE_STATE,
-        directory ->
-            new LogLoader(directory, owner, stripeCount).loadLog(settings, acceptsReadErrors),
+        directory -> new LogLoader(directory, owner, stripeCount).loadLog(acceptsReadErrors),
         loaded -> start(context, disk, settings, loaded, onOpen));
   }
 
@@ -89,23 +88,17 @@ public final class LocalLog {
     var state =
         new StateStore(
             disk, DiskOwner.of(context), context.environment()::getLogId, loaded.state());
-    var catalog = new FileCatalog(context, disk, settings, state);
-    var space = new SpaceMonitor(context, disk, settings, catalog);
+    var pool = new FilePool(settings);
+    var catalog = new FileCatalog(context, disk, state, pool);
+    var space = new SpaceMonitor(context, disk, settings, catalog, pool);
     var allocator =
-        new FileAllocator(context, disk, settings, state, catalog, space, loaded.nextFileNumber());
+        new FileAllocator(
+            context, disk, settings, state, catalog, space, pool, loaded.nextFileNumber());
     Runnable startWriter =
         () -> {
           var progress = new ProgressStore(context, disk);
           var writer =
-              new LogWriter(
-                  context.environment(),
-                  disk,
-                  settings,
-                  index,
-                  allocator,
-                  catalog,
-                  progress,
-                  space);
+              new LogWriter(context, disk, settings, index, allocator, catalog, progress, space);
           onOpen.accept(
               new LocalLog(
                   context, disk, settings, loaded, state, catalog, space, progress, writer));
@@ -153,11 +146,11 @@ public final class LocalLog {
 
   /** Returns the size of the records in the untrimmed log files. */
   public long getStoredBytes() {
-    return catalog.getStoredBytes() + writer.getCurrentFileBytes();
+    return catalog.getStoredBytes();
   }
 
   public long getBacklogBytes() {
-    return writer.getBacklogBytes();
+    return space.getBacklogBytes();
   }
 
   public boolean hasSpace(int sizeBytes, boolean mayUseReserve) {

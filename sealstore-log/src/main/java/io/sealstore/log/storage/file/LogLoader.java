@@ -85,7 +85,7 @@ final class LogLoader {
    * @param acceptsReadErrors is set by the exception's {@link UnreadableFileException.Discard}
    * @throws UnreadableFileException if a read error would cause an irreversible loss
    */
-  Result loadLog(FileSettings settings, AtomicBoolean acceptsReadErrors) throws IOException {
+  Result loadLog(AtomicBoolean acceptsReadErrors) throws IOException {
     for (String name : names) {
       Optional<LogFile> file = LogFile.parseName(name);
       if (file.isPresent()) {
@@ -106,7 +106,7 @@ final class LogLoader {
       checkReadErrors(_ -> acceptsReadErrors.set(true));
     }
     // Nothing is changed before this point, so the disk of another node is refused intact.
-    SpaceMonitor.createReserveFile(settings).releaseIfExhausted(directory);
+
     // Without the start record of an epoch whose records it lost, this disk counts as an old one.
     // More than f such disks then make a recovery refuse instead of deciding no-ops (rule 4).
     StorageState state =
@@ -121,7 +121,7 @@ final class LogLoader {
     StoredState.createFile(owner).write(directory, StoredState.of(state, storedLogId));
     // These two would destroy the evidence of a loss, so they follow the state.
     new ProgressFile(owner).reset(directory);
-    rewriteIndexFiles(settings);
+    rewriteIndexFiles();
     for (LogFile file : headerlessFiles) {
       directory.deleteFile(file.getName());
       directory.deleteFile(file.getIndexName());
@@ -142,12 +142,13 @@ final class LogLoader {
             .sealRecords()
             .equals(storedState.sealRecords());
     for (Map.Entry<String, IOException> error : reader.getErrorsByFileName().entrySet()) {
-      boolean mayHideTail =
-          !hasSyncedProgress
-              && storedState.files().unfinishedFiles().stream()
-                  .map(LogFile::getName)
-                  .anyMatch(error.getKey()::equals);
-      if (dropsStartRecords || mayHideTail) {
+      boolean isUnfinished =
+          storedState.files().unfinishedFiles().stream()
+              .map(LogFile::getName)
+              .anyMatch(error.getKey()::equals);
+      boolean mayHideTail = isUnfinished && !hasSyncedProgress;
+      boolean showsEndOfLog = isUnfinished || ProgressFile.NAMES.contains(error.getKey());
+      if (showsEndOfLog && (dropsStartRecords || mayHideTail)) {
         throw new UnreadableFileException(
             error.getKey(), StoredState.FILE_NAME, error.getValue(), discard);
       }
@@ -246,7 +247,7 @@ final class LogLoader {
         && !(progress.isRecent() && hasUncountedGroup);
   }
 
-  private void rewriteIndexFiles(FileSettings settings) throws IOException {
+  private void rewriteIndexFiles() throws IOException {
     for (String name : names) {
       if (name.endsWith(LogFile.INDEX_SUFFIX)) {
         String logName = name.substring(0, name.length() - LogFile.INDEX_SUFFIX.length());
@@ -255,12 +256,12 @@ final class LogLoader {
         }
       }
     }
-    long minFreeBytes = settings.minFreeBytes();
+
     for (FileScan scan : scans) {
-      // An index can be larger than the reserve file, whose space the state file needs.
+
       String indexName = scan.getIndex().getSummary().file().getIndexName();
-      if (scan.findDamage().isEmpty() && directory.measureFreeBytes(minFreeBytes) >= minFreeBytes) {
-        scan.getIndex().write(directory, owner);
+      if (scan.findDamage().isEmpty()) {
+        scan.getIndex().writeIfSpaceAllows(directory, owner);
       } else if (!reader.getErrorsByFileName().containsKey(indexName)) {
         directory.deleteFile(indexName);
       }

@@ -1,7 +1,10 @@
 package io.sealstore.log.storage.file;
 
 import static io.sealstore.log.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.Pacer;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.FileAllocator.EmptyFile;
 import io.sealstore.log.storage.file.FileAppender.Group;
@@ -17,11 +20,17 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Group fsync without a timer. It passes the records of each batch of events to the {@link
- * FileAppender}, which starts the next group when the disk is free, without waiting for this
- * thread.
+ * Group fsync. It passes new records to the {@link FileAppender}, which starts the next group when
+ * the disk is free, without waiting for this thread. A group costs two fsyncs, an acknowledgement
+ * and a release whatever its size, so a busy log {@linkplain Pacer paces} its groups. See
+ * journal/decisions/storage-group-pacing.md.
  */
 final class LogWriter {
+  private static final long GROUP_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A replica does not count commits, so the pacer gets the size of a group in these units. */
+  private static final int PACER_ITEM_BYTES = 2 << 10;
+
   /** Runs once {@code recordCount} records are durable. */
   private record Callback(long recordCount, Runnable task) {}
 
@@ -33,6 +42,7 @@ final class LogWriter {
   private final ProgressStore progress;
   private final SpaceMonitor space;
   private final FileAppender appender;
+  private final Pacer pacer;
   private final List<Consumer<List<LogRecord>>> listeners = new ArrayList<>();
   private final Queue<Callback> callbacks = new ArrayDeque<>();
   private final Counter groupCount;
@@ -47,12 +57,13 @@ final class LogWriter {
   private long appendedCount;
   private long submittedCount;
   private long durableCount;
-  private long backlogBytes;
+
+  private long newRecordBytes;
   private long groupStartNanos;
 
   /** {@code allocator} must have a file ready. */
   LogWriter(
-      Environment environment,
+      NodeContext context,
       Disk disk,
       FileSettings settings,
       EntryIndex index,
@@ -60,7 +71,13 @@ final class LogWriter {
       FileCatalog catalog,
       ProgressStore progress,
       SpaceMonitor space) {
-    this.environment = environment;
+    this.environment = context.environment();
+    // The sequencer has already paced staged entries.
+    this.pacer =
+        new Pacer(
+            environment,
+            context.staging().isEnabled() ? 0 : GROUP_INTERVAL_NANOS,
+            /* slots= */ null);
     this.disk = disk;
     this.index = index;
     this.allocator = allocator;
@@ -82,19 +99,14 @@ final class LogWriter {
     listeners.add(listener);
   }
 
-  long getBacklogBytes() {
-    return backlogBytes;
-  }
-
-  /** Returns the size of the durable records that the catalog does not know yet. */
-  long getCurrentFileBytes() {
+  private long getCurrentFileBytes() {
     return fileIndex.getSummary().endPosition();
   }
 
   void appendRecord(LogRecord record) {
     newRecords.add(record);
     appendedCount++;
-    backlogBytes += RecordFormat.getRecordSize(record.entry().length);
+    newRecordBytes += RecordFormat.getRecordSize(record.entry().length);
   }
 
   void runWhenDurable(Runnable callback) {
@@ -126,33 +138,55 @@ final class LogWriter {
   }
 
   private void submitRecords() {
-    if (newRecords.isEmpty()) {
+    if (newRecords.isEmpty()
+        || !pacer.tryStartBatch(1 + (int) (newRecordBytes / PACER_ITEM_BYTES))) {
       return;
     }
     if (submittedCount == durableCount) {
       groupStartNanos = environment.getNanoTime();
     }
-    switchFileIfFull();
     List<LogRecord> records = newRecords;
+    long position = getCurrentFileBytes() + space.getBacklogBytes() - newRecordBytes;
     newRecords = new ArrayList<>();
+    newRecordBytes = 0;
     submittedCount = appendedCount;
-    if (appender.addRecords(currentFile.file(), environment.getLogId(), records)) {
+
+    int fittingCount = countFittingRecords(records, position);
+    // A file grows past its capacity if the next one is not ready, so a group never waits.
+    EmptyFile nextFile = fittingCount < records.size() ? allocator.takeFile() : null;
+    if (nextFile == null) {
+      passRecords(records);
+    } else {
+      passRecords(records.subList(0, fittingCount));
+      currentFile = nextFile;
+      passRecords(records.subList(fittingCount, records.size()));
+    }
+  }
+
+  /** A file is filled to its end, because no other can use the rest of its space. */
+  private int countFittingRecords(List<LogRecord> records, long startPosition) {
+    long position = startPosition;
+    for (int count = 0; count < records.size(); count++) {
+
+      position += RecordFormat.getRecordSize(records.get(count).entry().length);
+      if (position > currentFile.capacityBytes() && startPosition > LogFile.HEADER_BYTES) {
+        return count;
+      }
+    }
+    return records.size();
+  }
+
+  private void passRecords(List<LogRecord> records) {
+    if (!records.isEmpty()
+        && appender.addRecords(currentFile.file(), environment.getLogId(), records)) {
       disk.submit(
           Disk.Queue.LOG, appender::writeGroups, groups -> groups.forEach(this::completeGroup));
     }
   }
 
-  /** A file grows past its capacity if the next one is not ready, so a group never waits. */
-  private void switchFileIfFull() {
-    long position = getCurrentFileBytes();
-    if (position > LogFile.HEADER_BYTES && position + backlogBytes > currentFile.capacityBytes()) {
-      currentFile = Objects.requireNonNullElse(allocator.takeFile(), currentFile);
-    }
-  }
-
   private void finishPreviousFile() {
     // The write that lists the successor stores the finished file's summary too.
-    catalog.addFile(fileIndex);
+    catalog.finishFile(fileIndex);
     allocator.prepareSuccessor(currentFile);
     fileIndex = new FileIndex(currentFile.file());
   }
@@ -175,11 +209,11 @@ final class LogWriter {
       index.addRecord(record.epoch(), record.offset(), group.file(), extent);
       recordBytes += RecordFormat.getRecordSize(record.entry().length);
     }
-    space.recordUsage(group.firstPosition() - startPosition);
-    space.recordFileGrowth(getCurrentFileBytes() - startPosition);
+    catalog.recordGrowth(fileIndex.getSummary());
+    space.recordDurableRecords(recordBytes);
     progress.recordGroup();
     durableCount += group.records().size();
-    backlogBytes -= recordBytes;
+    long backlogBytes = space.getBacklogBytes();
     checkInvariant(
         durableCount <= submittedCount && (backlogBytes == 0) == (durableCount == appendedCount),
         "durableCount=%s contradicts submittedCount=%s, appendedCount=%s or backlogBytes=%s",

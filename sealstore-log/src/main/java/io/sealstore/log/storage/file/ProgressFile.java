@@ -6,6 +6,7 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
+import io.sealstore.log.disk.ReserveFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.List;
  * that no summary counts. The methods block, so they run in disk tasks.
  */
 public final class ProgressFile {
-  private static final List<String> NAMES = List.of("storage.progress", "storage.progress2");
+  static final List<String> NAMES = List.of("storage.progress", "storage.progress2");
 
   private static final int FILE_COUNT = NAMES.size();
   private static final int COPY_COUNT = 2;
@@ -65,6 +66,7 @@ public final class ProgressFile {
 
   private final Envelope<Progress> envelope;
   private final List<DiskFile> handles = new ArrayList<>();
+  private final ByteBuffer blocks = ByteBuffer.allocate(COPY_COUNT * BLOCK_BYTES);
   private int nextFileIndex;
   private Progress writtenProgress = Progress.NONE;
 
@@ -112,10 +114,14 @@ public final class ProgressFile {
   void reset(Directory directory) throws IOException {
     for (String name : NAMES) {
       // A partial write to an unreadable block would fail at every start.
-      directory.deleteFile(name);
-      try (DiskFile handle = directory.openFile(name)) {
-        writeDurably(handle, Progress.NONE, COPY_COUNT);
-      }
+      ReserveFiles.runWrite(
+          directory,
+          () -> {
+            directory.deleteFile(name);
+            try (DiskFile handle = directory.openFileForBlockWrites(name)) {
+              writeDurably(handle, Progress.NONE, COPY_COUNT);
+            }
+          });
     }
   }
 
@@ -134,18 +140,21 @@ public final class ProgressFile {
 
   private void write(Directory directory, Progress progress, int copyCount) throws IOException {
     if (handles.size() == nextFileIndex) {
-      handles.add(directory.openFile(NAMES.get(nextFileIndex)));
+      handles.add(directory.openFileForBlockWrites(NAMES.get(nextFileIndex)));
     }
-    writeDurably(handles.get(nextFileIndex), progress, copyCount);
+    DiskFile handle = handles.get(nextFileIndex);
+    ReserveFiles.runWrite(directory, () -> writeDurably(handle, progress, copyCount));
     nextFileIndex = (nextFileIndex + 1) % FILE_COUNT;
     writtenProgress = progress;
   }
 
   private void writeDurably(DiskFile handle, Progress progress, int copyCount) throws IOException {
     byte[] copy = envelope.encode(progress);
+    // The copies have a constant size, so the rest of each block stays zero.
     for (int index = 0; index < copyCount; index++) {
-      handle.write(ByteBuffer.wrap(copy), (long) index * BLOCK_BYTES);
+      blocks.put(index * BLOCK_BYTES, copy);
     }
+    handle.write(blocks.slice(0, copyCount * BLOCK_BYTES), 0);
     handle.sync();
   }
 }

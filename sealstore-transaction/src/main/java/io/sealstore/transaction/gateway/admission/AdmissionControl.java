@@ -38,6 +38,9 @@ public final class AdmissionControl {
 
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
+  /** If no checkpoint can catch up, the disks must fill and say so. */
+  private static final int MAX_REFUSED_PERCENT = 90;
+
   /** A client whose queue has ended in timeouts sends no further report. */
   private static final int BACKLOG_VALIDITY_SAMPLES = 8;
 
@@ -62,6 +65,7 @@ public final class AdmissionControl {
   private final Map<Peer, ClientSession> sessions = new LinkedHashMap<>();
   private final Counter refusalCount;
   private final Counter shedCount;
+  private final Counter checkpointRefusalCount;
   private final Counter clientRefusalCount;
   private final Set<ClientSession> backloggedSessions = new LinkedHashSet<>();
   private final LatencySampler readLatency;
@@ -92,6 +96,8 @@ public final class AdmissionControl {
         metrics.getCounter("gateway_refusals", "Requests refused for overload, here or in clients");
     this.clientRefusalCount =
         metrics.getCounter("gateway_client_refusals", "Refusals that clients made unsent");
+    this.checkpointRefusalCount =
+        metrics.getCounter("gateway_checkpoint_refusals", "Refusals while a checkpoint is behind");
     this.shedCount = metrics.getCounter("gateway_delay_refusals", "Refusals for queueing delay");
     this.readLatency =
         new LatencySampler(
@@ -151,6 +157,31 @@ public final class AdmissionControl {
         request.requestId(),
         Refusal.Reason.OVERLOADED,
         "the log's disks or links are saturated, and the gateway's queue is too long for the timeout");
+  }
+
+  /**
+   * Returns null if {@code request} may take disk space that a late checkpoint needs. Refusals rise
+   * with the checkpoint's lag, and their retries slow the log, so that the disks do not become
+   * full.
+   */
+  public @Nullable Refusal checkCheckpointLag(CommitRequest request) {
+    int refusedPercent =
+        switch (request.priority()) {
+          case LOW -> 2 * diskPressure.getSlowdownPercent();
+          case NORMAL -> diskPressure.getSlowdownPercent();
+          case HIGH -> 0;
+        };
+    if (refusedPercent == 0
+        || environment.getRandom().nextInt(100) >= Math.min(refusedPercent, MAX_REFUSED_PERCENT)
+        || hasOnlyDeletes(request.transaction())) {
+      return null;
+    }
+    refusalCount.increment();
+    checkpointRefusalCount.increment();
+    return new Refusal(
+        request.requestId(),
+        Refusal.Reason.OVERLOADED,
+        "the disks are nearly full, and the checkpoint that frees them is behind");
   }
 
   public Refusal createDiskFullRefusal(long requestId) {

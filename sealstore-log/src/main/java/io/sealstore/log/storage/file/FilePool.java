@@ -1,0 +1,238 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.OutOfSpaceException;
+import io.sealstore.log.disk.ReserveFiles;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * The allocated files that hold no log: trimmed ones, and blank ones that were never written. They
+ * are the space that this node can count on, whatever else uses its file system or its quota. The
+ * methods block, and run only in the background queue, but any queue may {@linkplain ReserveFiles
+ * delete} a file.
+ */
+final class FilePool {
+  private static final String RESERVE_NAME = "storage" + ReserveFiles.RESERVE_SUFFIX;
+  private static final String BLANK_PREFIX = "blank-";
+
+  /** Bounds the delay of the next log file, and lets the replicas of a file system grow alike. */
+  private static final int MAX_ALLOCATIONS_PER_STEP = 8;
+
+  /** A failed allocation holds the rest of a quota for a moment, so it is seldom repeated. */
+  private static final int STEPS_AFTER_FAILURE = 10;
+
+  /**
+   * The sizes between which {@link #resize} keeps the sum of the log files and the pool.
+   *
+   * @param logBytes the size of the log files
+   * @param fileBytes the size of a new file
+   * @param keepsTrimmedFiles if false, they are replaced by blank ones, which erases their entries
+   */
+  record Target(
+      long logBytes, long minBytes, long maxBytes, long fileBytes, boolean keepsTrimmedFiles) {}
+
+  /**
+   * The result of {@link #resize}.
+   *
+   * @param unallocatedBytes this node's share of the free space, unless a quota denies it
+   * @param reserveBytes the size of the file that is deleted last, or 0
+   */
+  record Space(long poolBytes, long unallocatedBytes, long reserveBytes) {}
+
+  /** A file that has left the pool under a new name. */
+  enum Source {
+    TRIMMED,
+    BLANK,
+    NONE
+  }
+
+  private final FileSettings settings;
+  private final NavigableMap<String, Long> sizesByName = new TreeMap<>();
+  private boolean hasReserveFile;
+  private boolean isQuotaExhausted;
+  private long stepCount;
+  private long nextBlankNumber;
+
+  FilePool(FileSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Takes over a trimmed file, or deletes it and returns false. */
+  boolean tryAddTrimmedFile(Directory directory, LogFile file, boolean isReusable)
+      throws IOException {
+    directory.deleteFile(file.getIndexName());
+    String name = file.getName() + ReserveFiles.FREE_SUFFIX;
+    try {
+      long sizeBytes = readSize(directory, file.getName());
+      if (isReusable && sizeBytes >= settings.minFileBytes()) {
+        directory.renameFile(file.getName(), name);
+        sizesByName.put(name, sizeBytes);
+        return true;
+      }
+    } catch (OutOfSpaceException _) {
+      // The deletion needs no space.
+    }
+    directory.deleteFile(file.getName());
+    return false;
+  }
+
+  /**
+   * Gives the name {@code targetName} to a trimmed file, whose fsyncs write no metadata, or else to
+   * a blank one of about {@code sizeBytes}, if there is any space.
+   */
+  Source takeFile(Directory directory, String targetName, long sizeBytes) throws IOException {
+    listFiles(directory);
+    Optional<String> trimmedName = findFile(name -> !isBlank(name), 0, Long.MAX_VALUE);
+    if (trimmedName.isPresent() && tryRenameFile(directory, trimmedName.get(), targetName)) {
+      return Source.TRIMMED;
+    }
+    Optional<String> blankName = findFile(FilePool::isBlank, sizeBytes, 2 * sizeBytes);
+    boolean isAllocated =
+        (blankName.isPresent() && tryRenameFile(directory, blankName.get(), targetName))
+            || tryAllocateFile(directory, targetName, sizeBytes);
+    return isAllocated ? Source.BLANK : Source.NONE;
+  }
+
+  /** Takes one step toward {@code target}. */
+  Space resize(Directory directory, Target target) throws IOException {
+    boolean isRetryDue = stepCount++ % STEPS_AFTER_FAILURE == 0;
+    if (isRetryDue || isQuotaExhausted || directory.getFreeBytes() < target.fileBytes()) {
+      listFiles(directory);
+    }
+    deleteFiles(directory, target);
+    if (isRetryDue || !isQuotaExhausted) {
+      allocateFiles(directory, target);
+    }
+    return new Space(
+        getPoolBytes(),
+        isQuotaExhausted ? 0 : directory.getFreeBytes() / settings.shareCount(),
+        hasReserveFile ? settings.reserveFileBytes() : 0);
+  }
+
+  private void deleteFiles(Directory directory, Target target) throws IOException {
+    long ownedBytes = target.logBytes() + getPoolBytes();
+    // Blank files come first.
+    for (String name : List.copyOf(sizesByName.descendingKeySet())) {
+      if (ownedBytes > target.maxBytes() || !(isBlank(name) || target.keepsTrimmedFiles())) {
+        directory.deleteFile(name);
+        ownedBytes -= Objects.requireNonNull(sizesByName.remove(name));
+        isQuotaExhausted = false;
+      }
+    }
+  }
+
+  private void allocateFiles(Directory directory, Target target) throws IOException {
+    long floorBytes = settings.reserveFileBytes();
+    if (!hasReserveFile && directory.getFreeBytes() >= 2 * floorBytes) {
+      hasReserveFile = ReserveFiles.tryAllocateFile(directory, RESERVE_NAME, floorBytes);
+      isQuotaExhausted = !hasReserveFile;
+    }
+    long fileBytes = target.fileBytes();
+    for (int count = 0; count < MAX_ALLOCATIONS_PER_STEP && hasReserveFile; count++) {
+      long ownedBytes = target.logBytes() + getPoolBytes();
+      long sizeBytes =
+          Math.min(
+              fileBytes,
+              Math.min(directory.getFreeBytes() - floorBytes, target.maxBytes() - ownedBytes));
+      if (ownedBytes >= target.minBytes() || sizeBytes < settings.minFileBytes()) {
+        return;
+      }
+      sizeBytes -= sizeBytes % settings.blockBytes();
+      String name = createBlankName();
+      isQuotaExhausted = !ReserveFiles.tryAllocateFile(directory, name, sizeBytes);
+      if (isQuotaExhausted) {
+        fileBytes = sizeBytes / 2;
+      } else {
+        sizesByName.put(name, sizeBytes);
+      }
+    }
+  }
+
+  private Optional<String> findFile(Predicate<String> isSelected, long minBytes, long maxBytes) {
+    return sizesByName.entrySet().stream()
+        .filter(file -> file.getValue() >= minBytes && file.getValue() <= maxBytes)
+        .map(Map.Entry::getKey)
+        .filter(isSelected)
+        .findFirst();
+  }
+
+  /** Takes the space of files of other sizes if the file system has none. */
+  private boolean tryAllocateFile(Directory directory, String name, long sizeBytes)
+      throws IOException {
+    if (!isQuotaExhausted
+        && directory.getFreeBytes() - sizeBytes >= settings.reserveFileBytes()
+        && ReserveFiles.tryAllocateFile(directory, name, sizeBytes)) {
+      return true;
+    }
+    if (getPoolBytes() < sizeBytes) {
+      return false;
+    }
+    for (long freedBytes = 0; freedBytes < sizeBytes; ) {
+      Map.Entry<String, Long> file = Objects.requireNonNull(sizesByName.pollLastEntry());
+      directory.deleteFile(file.getKey());
+      freedBytes += file.getValue();
+    }
+    return ReserveFiles.tryAllocateFile(directory, name, sizeBytes);
+  }
+
+  private void listFiles(Directory directory) throws IOException {
+    Set<String> names = Set.copyOf(directory.listFiles());
+    hasReserveFile = names.contains(RESERVE_NAME);
+    sizesByName.keySet().retainAll(names);
+    for (String name : new TreeSet<>(names)) {
+      if (name.endsWith(ReserveFiles.FREE_SUFFIX) && !sizesByName.containsKey(name)) {
+        long sizeBytes = readSize(directory, name);
+        // A power loss can undo an allocation.
+        if (sizeBytes < settings.minFileBytes()) {
+          directory.deleteFile(name);
+        } else {
+          sizesByName.put(name, sizeBytes);
+        }
+      }
+    }
+  }
+
+  private boolean tryRenameFile(Directory directory, String name, String targetName)
+      throws IOException {
+    sizesByName.remove(name);
+    try {
+      directory.renameFile(name, targetName);
+      return true;
+    } catch (NoSuchFileException | OutOfSpaceException _) {
+      return false;
+    }
+  }
+
+  private String createBlankName() {
+    String name;
+    do {
+      name = BLANK_PREFIX + nextBlankNumber++ + ".log" + ReserveFiles.FREE_SUFFIX;
+    } while (sizesByName.containsKey(name));
+    return name;
+  }
+
+  private long getPoolBytes() {
+    return sizesByName.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static boolean isBlank(String name) {
+    return name.startsWith(BLANK_PREFIX);
+  }
+
+  private static long readSize(Directory directory, String name) throws IOException {
+    try (DiskFile handle = directory.openFile(name)) {
+      return handle.getSize();
+    }
+  }
+}
