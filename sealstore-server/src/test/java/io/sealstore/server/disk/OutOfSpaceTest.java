@@ -1,14 +1,15 @@
 package io.sealstore.server.disk;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.OutOfSpaceException;
 import io.sealstore.log.disk.ReserveFiles;
 import java.nio.ByteBuffer;
-import io.sealstore.log.disk.DiskFile;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Uses a small tmpfs. It is skipped without the right to mount one. */
 class OutOfSpaceTest {
@@ -26,7 +27,8 @@ class OutOfSpaceTest {
       assertThat(directory.getFreeBytes()).isZero();
 
       try (DiskFile file = directory.openFile("file")) {
-        assertThatThrownBy(() -> directory.openFile("third")).isInstanceOf(OutOfSpaceException.class);
+        assertThatThrownBy(() -> directory.openFile("third"))
+            .isInstanceOf(OutOfSpaceException.class);
         ReserveFiles.runWrite(directory, () -> file.write(ByteBuffer.allocate(100), 0));
       }
 

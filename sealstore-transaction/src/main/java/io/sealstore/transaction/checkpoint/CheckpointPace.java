@@ -31,8 +31,6 @@ record CheckpointPace(
   /** A first cycle follows no earlier one whose delay it could inherit. */
   private static final double FIRST_CYCLE_CAPACITY_SHARE = 0.89;
 
-  
-
   /** With the whole period of the tables, checkpoints would start during a bulk load. */
   private static final double MAX_FIRST_CYCLE_LEAD = 0.35;
 
@@ -81,10 +79,12 @@ record CheckpointPace(
    */
   double forecastFillShare(Checkpoint base, LogPoint now, double dueShare, long capacityBytes) {
     double cycleBytes = Math.min(cycleLogBytes, cycleDiskBytes);
-    if (dueShare == 0 || MAX_REPLAYED_CYCLES * (cycleBytes + storedBytes) > FIRST_CYCLE_CAPACITY_SHARE * capacityBytes) {
+    if (dueShare == 0
+        || MAX_REPLAYED_CYCLES * (cycleBytes + storedBytes)
+            > FIRST_CYCLE_CAPACITY_SHARE * capacityBytes) {
       return 0;
     }
-var start =
+    var start =
         new LogPoint(
             base.getStartOffset(),
             base.equals(Checkpoint.NONE) ? 0 : base.header().startLogBytes());
@@ -92,9 +92,9 @@ var start =
     boolean isFirstCycle = start.logBytes() < checkpointBytes / 2;
     double chunkBytes = (isFirstCycle ? 1 : MAX_REPLAYED_CYCLES) * storedBytes;
     return (countDiskBytes(start, now) + dueShare * cycleBytes + chunkBytes) / capacityBytes;
-}
+  }
 
-/**
+  /**
    * Returns how many cycles earlier the first one after a bulk load or an unpaced cycle starts. It
    * frees nothing before its end, so the log then holds two copies of every record.
    */

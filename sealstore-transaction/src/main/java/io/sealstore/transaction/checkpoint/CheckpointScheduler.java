@@ -185,17 +185,20 @@ final class CheckpointScheduler {
         diskPressure.needsCheckpoint() ? Math.min(pressureOffset, now.offset()) : Long.MAX_VALUE;
     boolean isUrgent = requestOffset > baseStartOffset || diskPressure.needsCheckpoint();
     double fillShare = isUrgent || !isPaced() ? 0 : forecastFillShare(now);
-    
-    double slowdown = Math.clamp((fillShare - SLOWDOWN_FILL_SHARE) / (1 - SLOWDOWN_FILL_SHARE), 0, 1);
+
+    double slowdown =
+        Math.clamp((fillShare - SLOWDOWN_FILL_SHARE) / (1 - SLOWDOWN_FILL_SHARE), 0, 1);
     context.health().slowdownPercent = (int) (100 * slowdown);
     // The pace follows the batches, so it rises as far as those are refused.
-    double diskSpeedup = fillShare < LATE_FILL_SHARE ? 1 : LATE_DISK_SPEEDUP / Math.max(1 - slowdown, 1 / MAX_SPEEDUP);
-for (CheckpointStream stream : streams) {
+    double diskSpeedup =
+        fillShare < LATE_FILL_SHARE
+            ? 1
+            : LATE_DISK_SPEEDUP / Math.max(1 - slowdown, 1 / MAX_SPEEDUP);
+    for (CheckpointStream stream : streams) {
       if (stream.holdsTables()) {
         checkTables(stream, now, isUrgent);
       } else {
-        checkSlices(
-            stream, now, isUrgent || slowdown == 1, diskSpeedup);
+        checkSlices(stream, now, isUrgent || slowdown == 1, diskSpeedup);
       }
     }
   }

@@ -98,7 +98,15 @@ public final class LocalLog {
         () -> {
           var progress = new ProgressStore(context, disk);
           var writer =
-              new LogWriter(context, disk, settings, index, allocator, catalog, progress, space);
+              new LogWriter(
+                  context.environment(),
+                  disk,
+                  settings,
+                  index,
+                  allocator,
+                  catalog,
+                  progress,
+                  space);
           onOpen.accept(
               new LocalLog(
                   context, disk, settings, loaded, state, catalog, space, progress, writer));

@@ -1,10 +1,7 @@
 package io.sealstore.log.storage.file;
 
 import static io.sealstore.log.Invariants.checkInvariant;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.log.NodeContext;
-import io.sealstore.log.Pacer;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.FileAllocator.EmptyFile;
 import io.sealstore.log.storage.file.FileAppender.Group;
@@ -20,17 +17,11 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Group fsync. It passes new records to the {@link FileAppender}, which starts the next group when
- * the disk is free, without waiting for this thread. A group costs two fsyncs, an acknowledgement
- * and a release whatever its size, so a busy log {@linkplain Pacer paces} its groups. See
- * journal/decisions/storage-group-pacing.md.
+ * Group fsync without a timer. It passes the records of each batch of events to the {@link
+ * FileAppender}, which starts the next group when the disk is free, without waiting for this
+ * thread.
  */
 final class LogWriter {
-  private static final long GROUP_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-
-  /** A replica does not count commits, so the pacer gets the size of a group in these units. */
-  private static final int PACER_ITEM_BYTES = 2 << 10;
-
   /** Runs once {@code recordCount} records are durable. */
   private record Callback(long recordCount, Runnable task) {}
 
@@ -42,7 +33,7 @@ final class LogWriter {
   private final ProgressStore progress;
   private final SpaceMonitor space;
   private final FileAppender appender;
-  private final Pacer pacer;
+
   private final List<Consumer<List<LogRecord>>> listeners = new ArrayList<>();
   private final Queue<Callback> callbacks = new ArrayDeque<>();
   private final Counter groupCount;
@@ -63,7 +54,7 @@ final class LogWriter {
 
   /** {@code allocator} must have a file ready. */
   LogWriter(
-      NodeContext context,
+      Environment environment,
       Disk disk,
       FileSettings settings,
       EntryIndex index,
@@ -71,13 +62,7 @@ final class LogWriter {
       FileCatalog catalog,
       ProgressStore progress,
       SpaceMonitor space) {
-    this.environment = context.environment();
-    // The sequencer has already paced staged entries.
-    this.pacer =
-        new Pacer(
-            environment,
-            context.staging().isEnabled() ? 0 : GROUP_INTERVAL_NANOS,
-            /* slots= */ null);
+    this.environment = environment;
     this.disk = disk;
     this.index = index;
     this.allocator = allocator;
@@ -138,8 +123,7 @@ final class LogWriter {
   }
 
   private void submitRecords() {
-    if (newRecords.isEmpty()
-        || !pacer.tryStartBatch(1 + (int) (newRecordBytes / PACER_ITEM_BYTES))) {
+    if (newRecords.isEmpty()) {
       return;
     }
     if (submittedCount == durableCount) {

@@ -135,8 +135,12 @@ public final class CommitService {
   /** Returns null if the disks, the readers and the queue have space for {@code request}. */
   private @Nullable Refusal checkCapacity(CommitRequest request) {
     Refusal refusal = capacity.checkRecord(request.requestId(), request.transaction());
-    if (refusal == null) { refusal = admission.checkCheckpointLag(request); }
-return refusal != null ? refusal : admission.checkQueueDelay(
+    if (refusal == null) {
+      refusal = admission.checkCheckpointLag(request);
+    }
+    return refusal != null
+        ? refusal
+        : admission.checkQueueDelay(
             request, batcher.backlog.estimateQueueNanos(request.transaction()));
   }
 
