@@ -85,6 +85,10 @@ class FullDiskTest {
       });
       return true;
     } catch (NotAppliedException e) {
+      if (e.getReason() == NotAppliedException.Reason.OVERLOADED) {
+        assertThat(e).hasMessageContaining("the disks are nearly full");
+        return tryCommit(client, index, value);
+      }
       assertThat(e.getReason()).isEqualTo(NotAppliedException.Reason.DISK_FULL);
       return false;
     }
