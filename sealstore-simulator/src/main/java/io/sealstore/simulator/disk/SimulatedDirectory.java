@@ -69,7 +69,7 @@ public final class SimulatedDirectory implements Directory {
   public void renameFile(String sourceName, String targetName) throws IOException {
     SimulatedFile file = files.get(sourceName);
     if (file == null) {
-      throw (isDamaged && !sourceName.endsWith(ReserveFiles.FREE_SUFFIX)) || isCacheFile(sourceName)
+      throw isDamaged || isCacheFile(sourceName)
           ? new InjectedDiskFault("sourceName=" + sourceName + " was deleted")
           : new NoSuchFileException(sourceName);
     }

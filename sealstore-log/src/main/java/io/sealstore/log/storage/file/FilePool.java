@@ -5,7 +5,6 @@ import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.OutOfSpaceException;
 import io.sealstore.log.disk.ReserveFiles;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -209,7 +208,13 @@ final class FilePool {
     try {
       directory.renameFile(name, targetName);
       return true;
-    } catch (NoSuchFileException | OutOfSpaceException _) {
+    } catch (OutOfSpaceException _) {
+      return false;
+    } catch (IOException e) {
+      // Another queue may just have deleted it.
+      if (directory.listFiles().contains(name)) {
+        throw e;
+      }
       return false;
     }
   }
