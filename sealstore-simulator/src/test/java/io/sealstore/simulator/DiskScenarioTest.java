@@ -128,8 +128,12 @@ class DiskScenarioTest extends LoadedScenario {
   @Test
   void namesEntryWhoseDisksAreLostOneEpochAfterAnother() {
     workload.stopOperations();
-    // The one disk that returns must hold the whole log, so no entry may be in flight.
-    cluster.runFor(Duration.ofSeconds(2));
+    // The one disk that returns must hold the whole log, so no entry may be in flight or due.
+    long watermark;
+    do {
+      watermark = cluster.getSequencer().getHealth().sequencer().watermark();
+      cluster.runFor(Duration.ofSeconds(10));
+    } while (watermark != cluster.getSequencer().getHealth().sequencer().watermark());
     MessageRule heldRepairs =
         holdMessages(StoredEntries.class, sent -> sent.receiverId().startsWith("storage-"));
     Map<SimulatedNode, SimulatedDirectory> directories = new LinkedHashMap<>();

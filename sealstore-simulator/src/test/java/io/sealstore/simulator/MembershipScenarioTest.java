@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,8 @@ class MembershipScenarioTest {
 
   /** The share of the minimum free space that another program leaves on an exhausted disk. */
   private double freeShare = 0.4;
+
+  private ObjLongConsumer<SimulatedDirectory> spaceFault = SimulatedDirectory::limitFreeBytes;
 
   @AfterEach
   void closeCluster() {
@@ -424,6 +427,7 @@ class MembershipScenarioTest {
 
   @Test
   void servesReadsAfterFailoverWhileOtherProgramTakesEveryByte() {
+    spaceFault = SimulatedDirectory::fillFileSystem;
     List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
     stopNode(fullNodes.getFirst());
     fullNodes.getFirst().start();
@@ -456,7 +460,8 @@ class MembershipScenarioTest {
   private void runWithExhaustedDisks(List<SimulatedNode> nodes, int seconds) {
     long minFreeBytes = cluster.getSpec().settings().storage().files().minFreeBytes();
     for (int count = 0; count < 100 * seconds; count++) {
-      nodes.forEach(node -> node.getDirectory().limitFreeBytes((long) (minFreeBytes * freeShare)));
+      nodes.forEach(
+          node -> spaceFault.accept(node.getDirectory(), (long) (minFreeBytes * freeShare)));
       cluster.runFor(Duration.ofMillis(10));
     }
   }
