@@ -383,7 +383,10 @@ abstract class SocketPeer implements Peer {
     }
     ByteBuf frames = finishOutput();
     int sizeBytes = frames.writerIndex();
-    nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
+    // Small and large writes alternate, as barriers and entries do, and growing a buffer copies it.
+    nextBufferBytes =
+        Math.max(
+            MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES), nextBufferBytes / 4 * 3);
     host.counters.sentBytes.add(sizeBytes);
     host.counters.socketWrites.increment();
     return frames;
