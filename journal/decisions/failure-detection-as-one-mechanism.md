@@ -47,3 +47,27 @@ So a reader that has been silent for 200 ms now counts as dead while another sha
 The first version waited 1 s, on the guess that a window's queue waits 1.5 s without refusing. Its scenario passed, but so did the mutant: the readers were paused before the gateways had heard from them.
 With that corrected, 690 of 6,000 transactions of the other shard still failed. If no shard works, the reads keep waiting, because nothing needs their slots.
 Readiness ignores a stalled shard unless another gateway reaches it.
+
+## 1,000 simulated nodes
+
+One run with 55 stripes, 400 readers and 432 gateways. The earlier figures are those of 0.3.0, with other proportions of the roles.
+
+| | Before | Now | Target |
+|---|--:|--:|--:|
+| Idle messages a second, in all | 1,200,000 | 562,000 | |
+| Received by a layout server | 30,800 | 11,400 | 5,000 |
+| Received by one that is the sequencer too | 41,800 | 29,900 | 5,000 |
+| Longest handler of a layout server in a failover, on a busy machine | 157 ms | 10 ms | 5 ms |
+| Gap after a paused sequencer | Unfinished, with its CPU time charged | 417 ms, with 5 µs per message | 1 s |
+
+What remains is linear: 11 heartbeats a second from every node, and at the sequencer about 20 renewals from every reader and 20 barriers from every gateway.
+Reaching 5,000 needs periods six times as long, or relays. Longer periods would delay the detection of a stalled gateway as much, so neither was built.
+Instead, `init` gives the sequencers their own processes above 100 nodes.
+
+A gateway polls one reader that does not serve per 20 ms. So if 400 readers start after the gateways, those stay stalled for seconds, and one run changed the epoch twice meanwhile. That is inferred from the code, and not fixed.
+
+## Sites
+
+The failure domain could have served as the site. But by default it is the host, and a gateway would then always read from the reader beside it, whatever its load. So `site` is a key of its own.
+Readers first returned to a local replica only at a new layout. After a site's return, a quarter of all reads and pushes then still crossed sites, so they now return every second.
+In `SiteScenarioTest`, with 20 ms between sites, under 1% cross, and the loss of the sequencer's site delays no transaction by 600 ms. The fixed delays of hedging and of pushes do not follow the round trip yet.
