@@ -44,6 +44,9 @@ def measure_restart(cluster):
         f"all readers serve {time.monotonic() - start_time:.1f} s after the start of the killed"
         f" nodes, {fetch_metric(readers[0], 'replay_records_total'):.0f} transactions replayed"
     )
+    while any(fetch_metric(reader, "reader_loading") for reader in readers):
+        time.sleep(POLL_INTERVAL_SECONDS)
+    print(f"all records are in memory after {time.monotonic() - start_time:.1f} s")
 
 
 def run_benchmark(cluster, arguments):

@@ -69,6 +69,7 @@ public record NodeSettings(
                             readerCount,
                             memory::readAvailableBytes)),
                 limitBytes)
+            .withFiles(DEFAULT.reader.files().withHeapLimit(Runtime.getRuntime().maxMemory()))
             .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
         .withCluster(cluster);

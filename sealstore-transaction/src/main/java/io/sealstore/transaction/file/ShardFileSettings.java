@@ -14,6 +14,18 @@ public record ShardFileSettings(
   public static final ShardFileSettings DEFAULT =
       new ShardFileSettings(64 << 20, 48 << 20, 4 << 10, 256 << 10, 2L << 30);
 
+  /** A slow disk holds five buffers, whose arrays can be half as large again as their contents. */
+  private static final int HEAP_BYTES_PER_BUFFER_BYTE = 40;
+
+  /**
+   * Returns these settings with buffers that together take at most a fifth of {@code heapBytes}.
+   */
+  public ShardFileSettings withHeapLimit(long heapBytes) {
+    int limitedBytes = (int) Math.min(bufferBytes, heapBytes / HEAP_BYTES_PER_BUFFER_BYTE);
+    return new ShardFileSettings(
+        minSaveLogBytes, limitedBytes, blockBytes, stepBytes, minFreeBytes);
+  }
+
   /** Returns the size of a step of a disk task, which no read or commit waits for. */
   public int getTaskBytes() {
     return 16 * stepBytes;
