@@ -16,9 +16,11 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.LogMessage;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.file.ShardFileSettings;
 import java.io.IOException;
@@ -79,6 +81,22 @@ class ShardFilesScenarioTest {
     assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
     assertThat(sumCounters("reader_file_lookups")).isPositive();
     assertRecordsAreReadable();
+  }
+
+  @Test
+  void replaysBeforeItLoads() {
+    reader.kill();
+    IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 50));
+    MessageRule heldEntries = cluster.holdMessages(LogMessage.StoredEntries.class);
+    reader.start();
+    reader.delayDiskQueue(Disk.Queue.SHARD_SCAN, Duration.ofMillis(20));
+
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(reader.getMetric("reader_loading")).isOne();
+    heldEntries.releaseMessages();
+
+    waitUntilLoaded();
+    assertThat(reader.getCounter("reader_file_load_failures")).isZero();
   }
 
   @Test

@@ -135,16 +135,18 @@ public final class Reader {
             () -> state,
             releases::getTrimOffset,
             listener);
-    environment.addShutdownHandler(() -> {
-      loader.closeState();
-      state.close();
-    });
+    environment.addShutdownHandler(this::closeStates);
     registerGauges(environment.getMetrics());
     loader.openFiles(files);
   }
 
   ShardState getState() {
     return state;
+  }
+
+  private void closeStates() {
+    loader.closeState();
+    state.close();
   }
 
   private void requestPartition(long partitionHash) {

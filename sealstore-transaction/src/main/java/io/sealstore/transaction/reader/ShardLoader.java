@@ -44,6 +44,9 @@ final class ShardLoader {
   /** The share of the memory limit that deferred writes may take. */
   private static final int DEFERRED_MEMORY_DIVISOR = 4;
 
+  /** Exceeds the writes between two savepoints. */
+  private static final long MAX_CATCH_UP_BYTES = 512 << 20;
+
   /** The reader's side. */
   interface Listener {
     /** Replay can continue in {@code state}, which the listener now owns. */
@@ -191,6 +194,7 @@ final class ShardLoader {
     private final LongHashSet requestedHashes = new LongHashSet();
 
     private List<HashRange> newLookups = new ArrayList<>();
+    private int scanTaskCount;
     private boolean hasLookupTask;
     private boolean hasTables;
 
@@ -222,9 +226,7 @@ final class ShardLoader {
         int to = Math.min(buckets.to(), from + BUCKETS_PER_RANGE);
         ranges.add(HashRange.ofBuckets(new BucketRange(from, to)));
       }
-      for (int index = 0; index < SCAN_TASK_COUNT; index++) {
-        continueScan(index == 0 ? ranges : List.of());
-      }
+      submitScanTask(ranges);
     }
 
     void requestPartition(long partitionHash) {
@@ -235,6 +237,7 @@ final class ShardLoader {
     }
 
     void continueLoad() {
+      continueScan();
       Savepoint savepoint = saved.getSavepoint();
       if (isHandedOver) {
         if (store.isComplete()) {
@@ -257,14 +260,31 @@ final class ShardLoader {
     void checkMemory() {
       long deferredBytes = store.getDeferredBytes();
       long memoryBytes = state.getStore().getMemoryBytes() + deferredBytes;
-      if (deferredBytes > settings.memoryLimitBytes() / DEFERRED_MEMORY_DIVISOR
+      if (deferredBytes > getMaxDeferredBytes()
           || memoryBytes > settings.store().maxMemoryBytes().getAsLong()) {
         failLoad(
             "memoryBytes=" + memoryBytes + " with deferredBytes=" + deferredBytes + " is too much");
       }
     }
 
-    private void continueScan(List<HashRange> addedRanges) {
+    /** Replay goes first until the reader serves, as long as its deferred writes are few. */
+    private void continueScan() {
+      boolean isCatchingUp =
+          isHandedOver
+              && !state.hasServed()
+              && state.getAppliedOffset() + 1 < releases.getEndOffset()
+              && store.getDeferredBytes() < Math.min(MAX_CATCH_UP_BYTES, getMaxDeferredBytes() / 2);
+      while (!isCatchingUp && !store.isComplete() && scanTaskCount < SCAN_TASK_COUNT) {
+        submitScanTask(List.of());
+      }
+    }
+
+    private long getMaxDeferredBytes() {
+      return settings.memoryLimitBytes() / DEFERRED_MEMORY_DIVISOR;
+    }
+
+    private void submitScanTask(List<HashRange> addedRanges) {
+      scanTaskCount++;
       submitTask(
           Disk.Queue.SHARD_SCAN,
           _ -> scanReader.readChunk(addedRanges, settings.files().stepBytes()),
@@ -273,9 +293,7 @@ final class ShardLoader {
             for (HashRange range : chunk.getFinishedRanges()) {
               store.finishBuckets(BucketRange.getBucket(range.lastHash()) + 1);
             }
-            if (!store.isComplete()) {
-              continueScan(List.of());
-            }
+            scanTaskCount--;
           });
     }
 
@@ -307,7 +325,7 @@ final class ShardLoader {
     }
 
     private <T> void submitTask(Disk.Queue queue, Disk.Task<T> task, Consumer<T> onResult) {
-      idlePollCounts.put(queue, 0);
+      idlePollCounts.putIfAbsent(queue, 0);
       disk.submitTask(
           queue,
           task,
@@ -315,6 +333,9 @@ final class ShardLoader {
             if (!isStopped) {
               idlePollCounts.remove(queue);
               onResult.accept(result);
+              if (scanTaskCount > 0) {
+                idlePollCounts.putIfAbsent(Disk.Queue.SHARD_SCAN, 0);
+              }
             }
           },
           ShardLoader.this::failLoad);

@@ -81,6 +81,7 @@ final class ShardState implements AutoCloseable {
   void finishLoading() {
     try (PartialStore loaded = Objects.requireNonNull(partialStore)) {
       partialStore = null;
+      loaded.detachStore();
       long digest = store.getDigest();
       for (long offset = appliedOffset; hasDigests(offset); offset--) {
         recordDigests[(int) (offset % recordDigests.length)] = digest;

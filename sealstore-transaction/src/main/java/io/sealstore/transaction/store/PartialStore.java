@@ -24,16 +24,10 @@ public final class PartialStore implements MutationSink, AutoCloseable {
   /** The resident partitions of the buckets from {@link #nextBucket} on, and some earlier ones. */
   private final LongHashSet residentHashes = new LongHashSet();
 
-  /** What the mutations of each offset have added to the digest. The store's tasks write it. */
+  /** What the mutations of each offset have added to the digest. The store's worker writes it. */
   private final Long2LongHashMap digestChanges = new Long2LongHashMap(/* missingValue= */ 0);
 
   private int nextBucket;
-
-  /** The offset of the last write to the store, or 0 for a loaded record. */
-  private long writeOffset;
-
-  /** The digest at the last change of {@link #writeOffset}. Only the store's tasks use it. */
-  private long previousDigest;
 
   /** {@code store} must be empty. */
   public PartialStore(RecordStore store, StoreSettings settings, BucketRange buckets) {
@@ -41,6 +35,7 @@ public final class PartialStore implements MutationSink, AutoCloseable {
     this.buckets = buckets;
     this.deferredWrites = new DeferredWrites(settings);
     this.nextBucket = buckets.from();
+    store.setDigestListener(this::recordDigestChange);
   }
 
   public boolean isResident(long partitionHash) {
@@ -108,7 +103,6 @@ public final class PartialStore implements MutationSink, AutoCloseable {
       long expiryMillis) {
     key.wrapPrefix(bytes, prefixOffset);
     if (!isResident(key.partitionHash)) {
-      switchOffset(0);
       store.restoreRecord(
           bytes,
           prefixOffset,
@@ -137,15 +131,18 @@ public final class PartialStore implements MutationSink, AutoCloseable {
 
   /** Returns what the mutations of {@code offset} add to the digest. The store must be complete. */
   public long getDigestChange(long offset) {
-    switchOffset(0);
     store.flushWrites();
     return digestChanges.get(offset);
   }
 
   /** Returns the digest that the complete store would have without any mutation. */
   public long computeLoadedDigest() {
-    switchOffset(0);
     return store.getDigest() - digestChanges.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Ends the load of a complete store, which then takes its mutations directly. */
+  public void detachStore() {
+    store.setDigestListener(null);
   }
 
   /** Frees the deferred mutations, but not the store. */
@@ -163,7 +160,6 @@ public final class PartialStore implements MutationSink, AutoCloseable {
       int valueOffset,
       int valueSize,
       long expiryMillis) {
-    switchOffset(Position.getOffset(position));
     store.allowEarlierPosition();
     store.applyMutation(
         position,
@@ -176,22 +172,13 @@ public final class PartialStore implements MutationSink, AutoCloseable {
         expiryMillis);
   }
 
-  private void switchOffset(long offset) {
-    if (offset != writeOffset) {
-      long endedOffset = writeOffset;
-      writeOffset = offset;
-      store.submitTask(() -> recordDigestChange(endedOffset));
+  private void recordDigestChange(long position, long addedDigest) {
+    long offset = Position.getOffset(position);
+    long change = digestChanges.get(offset) + addedDigest;
+    if (change == digestChanges.missingValue()) {
+      digestChanges.remove(offset);
+    } else {
+      digestChanges.put(offset, change);
     }
-  }
-
-  private void recordDigestChange(long offset) {
-    long digest = store.getDigest();
-    if (offset != 0) {
-      long change = digestChanges.remove(offset) + digest - previousDigest;
-      if (change != digestChanges.missingValue()) {
-        digestChanges.put(offset, change);
-      }
-    }
-    previousDigest = digest;
   }
 }

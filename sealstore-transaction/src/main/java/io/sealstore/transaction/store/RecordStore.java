@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   public void skipMutationsThrough(BucketRange buckets, long snapshot) {
     flushWrites();
     writer.skipWritesThrough(buckets, snapshot);
+  }
+
+  /** Passes the position of each later mutation, and what it adds to the digest, on the worker. */
+  void setDigestListener(@Nullable LongLongConsumer listener) {
+    flushWrites();
+    writer.setDigestListener(listener);
   }
 
   /** Lets the next write have any position, for a caller that keeps each partition's order. */

@@ -8,6 +8,8 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.transaction.store.WriteBatch.Kind;
 import io.sealstore.transaction.store.WriteBatch.Write;
 import java.util.Arrays;
+import org.agrona.collections.LongLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies writes to the records, their indexes, the undo log and the totals. */
 final class RecordWriter {
@@ -21,6 +23,7 @@ final class RecordWriter {
   private final long[] restoredSnapshots = new long[BucketRange.BUCKET_COUNT];
 
   private long maxRestoredSnapshot;
+  private @Nullable LongLongConsumer digestListener;
 
   RecordWriter(
       SlabAllocator allocator,
@@ -40,13 +43,21 @@ final class RecordWriter {
     maxRestoredSnapshot = Math.max(maxRestoredSnapshot, snapshot);
   }
 
+  void setDigestListener(@Nullable LongLongConsumer listener) {
+    digestListener = listener;
+  }
+
   void applyWrites(WriteBatch batch) {
     index.prefetchRecords(batch.locators);
     var write = new Write();
     for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
       batch.readWrite(writeIndex, write);
+      long previousDigest = totals.getDigest();
       if (!isRestored(write)) {
         applyWrite(write, index.findPrefetchedRecord(write.key, writeIndex));
+      }
+      if (digestListener != null && write.kind != Kind.RESTORE) {
+        digestListener.accept(write.position, totals.getDigest() - previousDigest);
       }
     }
   }
