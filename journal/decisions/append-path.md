@@ -139,3 +139,21 @@ direct path from about 24 to 70 ms.
 Staging at 2 ms is the default when the nodes are on several hosts. On one host the direct path stays the default, since
 there a hop costs almost nothing and three replicas would merge on the same CPUs; `bind_interval_micros` overrides both. The
 direct path is needed in any case, for checkpoints, full batches and gateways that have just caused a hole.
+
+## Staging on one host too
+
+The guess that three merges on the same CPUs outweigh a hop was never measured on a quiet machine. After the merge had become [twice as cheap](record-bytes.md), it was:
+setup `baseline` at scale 0.1 with 4,096 clients, three alternating runs of 12 s, all audited.
+
+| Path | 1,000 commits/s | Server CPU per commit, us | Cold p50, ms | Cold p99, ms |
+|---|---|---|---|---|
+| Direct, batches and barriers every 1 ms | 172, 182, 186 | 40.1, 38.1, 36.7 | 11.3, 10.5, 10.2 | 26.6, 26.5, 25.7 |
+| Direct, every 2 ms | 177, 168, 181 | 36.9, 39.4, 33.8 | 10.8, 11.2, 10.9 | 28.2, 29.4, 27.5 |
+| Staged, binds every 1 ms | 187, 184, 190 | 37.3, 37.7, 36.5 | 9.9, 10.3, 9.9 | 25.7, 24.7, 24.1 |
+| Staged, binds every 2 ms | 180, 183, 192 | 38.1, 36.8, 33.9 | 10.4, 10.2, 9.7 | 25.9, 25.3, 23.8 |
+
+The two readers were saturated in every run, which hides any larger difference in throughput. Staging is at least as fast, so it is now the default on one host too, at 1 ms.
+Single runs on a loaded machine had suggested 15% less CPU, which was noise.
+
+Grants have not been deleted. They isolate a gateway after a hole, and the base of `log.pml`, its conformance test and the tests of holes are written in their terms.
+Deleting them needs a bound entry of its own for such a gateway, and those rewritten.

@@ -55,8 +55,8 @@ final class ChaosCommand implements Callable<Integer> {
   @Option(
       names = "--bind-interval-micros",
       paramLabel = "N",
-      description = "Stage batches, as a cluster on several hosts does with 2000 (default: 0).")
-  int bindIntervalMicros;
+      description = "The bind interval, or 0 to stage no batches (default: ${DEFAULT-VALUE}).")
+  int bindIntervalMicros = 1000;
 
   @Option(
       names = "--faults",

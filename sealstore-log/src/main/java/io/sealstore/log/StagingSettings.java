@@ -11,9 +11,9 @@ package io.sealstore.log;
  */
 public record StagingSettings(boolean isEnabled, int transferBytes, long intervalNanos) {
   /**
-   * Staging saves a hop and most packets, and a paused gateway leaves no hole. It is off only on a
-   * single host, where hops cost little and every replica would merge on the same CPUs. Turn it on
-   * there if gateways are paused or starved separately. See journal/decisions/append-path.md.
+   * Every append gets a grant, so no replica merges, at the cost of a hop. That was no faster even
+   * on one host. Use it only to rule out staging as the cause of a fault. See
+   * journal/decisions/append-path.md.
    */
   public static final StagingSettings OFF = new StagingSettings(false, 1 << 20, 0);
 

@@ -52,6 +52,7 @@ public record ClusterConfig(
   private static final int MAX_STRIPES = 1024;
   private static final int MAX_BIND_INTERVAL_MICROS = 20_000;
   private static final int DEFAULT_BIND_INTERVAL_MICROS = 2000;
+  private static final int ONE_HOST_BIND_INTERVAL_MICROS = 1000;
 
   /** Rejects a cluster whose nodes do not suffice for its tolerance, stripes and shards. */
   public ClusterConfig {
@@ -140,9 +141,10 @@ public record ClusterConfig(
     return createTopology(clusterId, tolerance, stripes, shards, nodes);
   }
 
-  /** Returns the bind interval. By default it is zero on one host, where a hop costs little. */
+  /** Returns the bind interval. By default it is shorter on one host, where a packet costs less. */
   public Duration resolveBindInterval() {
-    int defaultMicros = usesOneHost() ? 0 : DEFAULT_BIND_INTERVAL_MICROS;
+    int defaultMicros =
+        usesOneHost() ? ONE_HOST_BIND_INTERVAL_MICROS : DEFAULT_BIND_INTERVAL_MICROS;
     return Duration.of(requireNonNullElse(bindIntervalMicros, defaultMicros), ChronoUnit.MICROS);
   }
 

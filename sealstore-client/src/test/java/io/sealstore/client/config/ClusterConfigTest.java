@@ -47,7 +47,7 @@ class ClusterConfigTest {
     Files.writeString(file, TEXT);
     assertThat(ClusterConfig.load(file).resolveBindInterval()).hasMillis(2);
     Files.writeString(file, TEXT.replace("[::1]", "127.0.0.1"));
-    assertThat(ClusterConfig.load(file).resolveBindInterval()).isZero();
+    assertThat(ClusterConfig.load(file).resolveBindInterval()).hasMillis(1);
     Files.writeString(file, "bind_interval_micros = 0\n" + TEXT);
     assertThat(ClusterConfig.load(file).resolveBindInterval()).isZero();
   }
