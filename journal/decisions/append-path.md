@@ -155,5 +155,8 @@ setup `baseline` at scale 0.1 with 4,096 clients, three alternating runs of 12 s
 The two readers were saturated in every run, which hides any larger difference in throughput. Staging is at least as fast, so it is now the default on one host too, at 1 ms.
 Single runs on a loaded machine had suggested 15% less CPU, which was noise.
 
+**It costs disk space.** In the scenario of `refusesNoCommitOnSharedFileSystem` with four shards, direct appends need 4.3 to 4.4 checkpoints of space, and staged ones 4.55 to 4.6.
+The cause was not traced. Clusters on several hosts have always needed that much, so the manual's limit is now 4.6.
+
 Grants have not been deleted. They isolate a gateway after a hole, and the base of `log.pml`, its conformance test and the tests of holes are written in their terms.
-Deleting them needs a bound entry of its own for such a gateway, and those rewritten.
+Deleting them needs a bound entry of its own for such a gateway, and those rewritten. Most scenario tests still use grants, as do half of the random seeds.
