@@ -6,11 +6,13 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 ## Decisions
 
 - [The append path](decisions/append-path.md)
+- [Restores to a time, and retention, under clock jumps](decisions/backup-under-clock-jumps.md)
 - [Backup and restore](decisions/backup.md)
 - [Change feed](decisions/change-feed.md)
 - [Checking log time and deadline keys](decisions/checking-log-time.md)
 - [Checkpoints, trim and restore](decisions/checkpoints.md)
 - [The client's core](decisions/client-core.md)
+- [The cost of the clients](decisions/client-cost.md)
 - [What an application needs to adopt the store](decisions/client-distribution.md)
 - [What the client may conclude about a commit](decisions/client-outcomes.md)
 - [Layers of the client, flush order, backoff, pauses and timing constants](decisions/code-structure.md)
@@ -19,20 +21,23 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Tying the Java to the models: traces, mutants and fuzzing](decisions/conformance.md)
 - [Continuous backup](decisions/continuous-backup.md)
 - [The number of counters](decisions/counters.md)
-- [Bounded disks, and checkpoints that do not disturb commits](decisions/disk-space.md)
+- [Bounded disks, and checkpoints that do not disturb commits](decisions/disk-space.md): **superseded** in part by [A replica owns its reserve](decisions/preallocated-capacity.md)
 - [Failover by completion](decisions/end-to-end-failover.md)
 - [Expiry in the record store](decisions/expiry-in-the-store.md)
 - [Time and expiry](decisions/expiry.md): **superseded** by [Log time: replay decides expiry](decisions/log-time.md)
-- [Failure detection](decisions/failure-detection.md)
+- [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
+- [Failure detection](decisions/failure-detection.md): **superseded** in part by [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Fairness on hot keys](decisions/fairness.md)
 - [Thousands of HTTP feed subscribers](decisions/feed-subscribers.md)
+- [Shared frames and socket threads](decisions/frames-and-socket-threads.md)
 - [The collector and the heap](decisions/garbage-collection.md)
-- [Leaving a slow gateway](decisions/gateway-failover.md)
+- [Leaving a slow gateway](decisions/gateway-failover.md): **superseded** in part by [Racing connections](decisions/racing-connections.md)
 - [Checking the promises from outside](decisions/history-checker.md)
 - [When the sequencer fills a hole](decisions/hole-filling.md)
 - [Hot records on a real cluster](decisions/hot-records.md)
 - [The HTTP interface](decisions/http-api.md)
 - [Snapshots and retries over HTTP](decisions/http-snapshots.md)
+- [The record that closes a key has an id of the gateway](decisions/ids-of-closures.md)
 - [Large commits](decisions/large-commits.md)
 - [Recognizing the processes of a local cluster](decisions/local-processes.md)
 - [Modelling the log and layout Paxos](decisions/log-model.md)
@@ -49,22 +54,29 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Name resolution, host names, permissions and read errors](decisions/ordinary-environments.md)
 - [Overload](decisions/overload.md)
 - [Numbering the log across epochs](decisions/positions.md)
+- [A replica owns its reserve](decisions/preallocated-capacity.md)
+- [Racing connections](decisions/racing-connections.md)
 - [The read barrier, and when to skip it](decisions/read-barrier.md)
+- [Reads beside the barrier](decisions/read-path.md)
 - [Which replica serves a read](decisions/reader-selection.md)
 - [Reader state: an off-heap multi-version store](decisions/reader-state.md)
 - [Reconfiguration](decisions/reconfiguration.md)
+- [A record is encoded once](decisions/record-bytes.md)
 - [The log decides the outcome of a request](decisions/request-identity.md)
-- [The record that closes a key has an id of the gateway](decisions/ids-of-closures.md)
 - [Bounding the work of one request](decisions/request-isolation.md)
 - [Resetting log time after the clocks were ahead](decisions/reset-of-log-time.md)
 - [States that a restore or backup must declare](decisions/restore-and-backup-markers.md)
 - [Keeping a restore apart from clients and from the old log](decisions/restore-isolation.md)
 - [Rolling checkpoints](decisions/rolling-checkpoints.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Conflicts of scans](decisions/scan-conflicts.md)
 - [The packets at the sequencer's machine](decisions/sequencer-packets.md)
+- [A reader restarts from its own files](decisions/shard-files.md)
 - [The simulator](decisions/simulator.md)
-- [Slow machines](decisions/slow-machines.md)
+- [Slow machines](decisions/slow-machines.md): **superseded** in part by [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Socket I/O and batch policies](decisions/socket-io.md)
+- [The ahead-of-time cache of a node](decisions/startup-cache.md)
+- [Where a replica's CPU goes](decisions/storage-cpu.md)
 - [Telling damage from a torn write](decisions/storage-damage.md)
 - [Making the log's fsync cheap](decisions/storage-fsync.md)
 - [Log files that recover quickly and never lie](decisions/storage-recovery.md)
@@ -85,6 +97,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Independent audit of version 0.2.0](measurements/independent-audit-0.2.0.md)
 - [Independent audit](measurements/independent-audit.md)
 - [The latency budget on separate machines](measurements/latency-budget.md)
+- [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
 - [Bounds and state counts of the models](measurements/model-bounds.md)
 - [A trial from the manual alone](measurements/new-user-trial.md)
 - [PostgreSQL on separate machines](measurements/peers-on-separate-machines.md)
