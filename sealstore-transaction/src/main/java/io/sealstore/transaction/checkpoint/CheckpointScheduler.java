@@ -26,7 +26,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -382,17 +381,23 @@ final class CheckpointScheduler {
   }
 
   private void runStep() {
-    List<CheckpointWriter> writers =
-        streams.stream().map(CheckpointStream::getWriter).filter(Objects::nonNull).toList();
-    if (writers.isEmpty()) {
-      return;
-    }
-    stepTimer.arm(Timing.STEP_DELAY_NANOS);
     LogPoint now = getAppliedPoint();
-    streams.forEach(stream -> stream.runStep(now, pace));
+    List<CheckpointWriter> copiedWriters = new ArrayList<>();
+    boolean isAuditing = false;
+    for (CheckpointStream stream : streams) {
+      CheckpointWriter writer = stream.getWriter();
+      if (writer != null) {
+        stepTimer.arm(Timing.STEP_DELAY_NANOS);
+        stream.runStep(now, pace);
+        isAuditing |= writer.isAuditing();
+        if (writer.isCopied()) {
+          copiedWriters.add(writer);
+        }
+      }
+    }
     // A second audit would end the first before its replies have arrived.
-    if (writers.stream().noneMatch(CheckpointWriter::isAuditing)) {
-      startAudit(writers.stream().filter(CheckpointWriter::isCopied).toList());
+    if (!isAuditing && !copiedWriters.isEmpty()) {
+      startAudit(copiedWriters);
     }
   }
 
@@ -400,7 +405,7 @@ final class CheckpointScheduler {
   private void startAudit(List<CheckpointWriter> writers) {
     if (!writers.stream().allMatch(CheckpointWriter::matchesDigest)) {
       auditor.reportCorruptRecords();
-    } else if (!writers.isEmpty()) {
+    } else {
       writers.forEach(CheckpointWriter::recordAuditStart);
       auditor.requestAudit(() -> writers.forEach(CheckpointWriter::recordConfirmation));
     }

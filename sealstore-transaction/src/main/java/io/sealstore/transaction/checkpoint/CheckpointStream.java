@@ -216,10 +216,14 @@ final class CheckpointStream {
     }
     int workFactor = rate.isLate() ? LATE_WORK_FACTOR : 1;
     addCredit(now, pace, workFactor);
-    for (int count = 0; count < workFactor && canWriteChunk(writer, workFactor); count++) {
-      long copiedBytes = writer.getCopiedBytes();
-      writer.writeChunk(settings.chunkBytes());
-      creditBytes -= writer.getCopiedBytes() - copiedBytes;
+    int maxCallCount = Math.min(workFactor, workFactor * MAX_PENDING_CHUNKS - getPendingCount());
+    long spareBytes = (long) Math.floor(creditBytes) - settings.getStepBytes();
+    if (writer.hasMoreChunks() && maxCallCount > 0 && spareBytes >= 0) {
+      writer.startStep(
+          settings.chunkBytes(),
+          maxCallCount,
+          spareBytes,
+          copiedBytes -> creditBytes -= copiedBytes);
     }
     if (getPendingCount() > 0) {
       chunkNanos = creditedNanos;
@@ -241,12 +245,6 @@ final class CheckpointStream {
     creditBytes = Math.min(creditBytes, (double) workFactor * settings.chunkBytes());
     creditedNanos = nowNanos;
     creditedPoint = now;
-  }
-
-  private boolean canWriteChunk(CheckpointWriter current, int workFactor) {
-    return current.hasMoreChunks()
-        && creditBytes >= settings.getStepBytes()
-        && getPendingCount() < workFactor * MAX_PENDING_CHUNKS;
   }
 
   private boolean contains(BucketRange other) {

@@ -6,6 +6,8 @@ import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
 
@@ -34,6 +36,11 @@ final class CheckpointWriter {
   private Phase phase = Phase.COPYING;
   private long writtenBytes;
   private int compressingCount;
+  private boolean isStepRunning;
+
+  // The source's values after the last step. During one, another thread changes them.
+  private long copiedBytes;
+  private boolean hasMoreChunks;
 
   /** {@code source} must be of the state that has applied the log through {@code start}. */
   CheckpointWriter(
@@ -49,22 +56,19 @@ final class CheckpointWriter {
     this.header = header;
     this.startLogBytes = start.logBytes();
     this.source = source;
+    this.hasMoreChunks = source.hasMoreChunks();
   }
 
   ChunkHeader getHeader() {
     return header;
   }
 
-  long getCopiedBytes() {
-    return source.getCopiedBytes();
-  }
-
   double computeCompressionRatio() {
-    return Math.min(1, (writtenBytes + 1.0) / (source.getCopiedBytes() + 1.0));
+    return Math.min(1, (writtenBytes + 1.0) / (copiedBytes + 1.0));
   }
 
   boolean hasMoreChunks() {
-    return source.hasMoreChunks();
+    return hasMoreChunks;
   }
 
   boolean isAuditing() {
@@ -76,12 +80,44 @@ final class CheckpointWriter {
     return compressingCount;
   }
 
-  /** Starts to append at most one chunk, of about {@code targetBytes} before compression. */
-  void writeChunk(int targetBytes) {
-    byte[] plainChunk = source.buildChunk(header, targetBytes);
-    if (plainChunk == null) {
+  /**
+   * Starts to copy and append chunks of about {@code chunkBytes} before compression, unless an
+   * earlier step still runs. The step ends after {@code maxCallCount} calls of the source, or once
+   * it has exceeded {@code maxBytes}. {@code onCopied} gets its size.
+   */
+  void startStep(int chunkBytes, int maxCallCount, long maxBytes, LongConsumer onCopied) {
+    if (isStepRunning) {
       return;
     }
+    isStepRunning = true;
+    long startBytes = copiedBytes;
+    source.submitStep(
+        () -> buildChunks(chunkBytes, maxCallCount, startBytes + maxBytes),
+        plainChunks -> {
+          isStepRunning = false;
+          if (phase != Phase.CANCELLED) {
+            copiedBytes = source.getCopiedBytes();
+            hasMoreChunks = source.hasMoreChunks();
+            onCopied.accept(copiedBytes - startBytes);
+            plainChunks.forEach(this::compressChunk);
+          }
+        });
+  }
+
+  private List<byte[]> buildChunks(int chunkBytes, int maxCallCount, long maxCopiedBytes) {
+    List<byte[]> plainChunks = new ArrayList<>();
+    for (int count = 0;
+        count < maxCallCount && source.hasMoreChunks() && source.getCopiedBytes() <= maxCopiedBytes;
+        count++) {
+      byte[] plainChunk = source.buildChunk(header, chunkBytes);
+      if (plainChunk != null) {
+        plainChunks.add(plainChunk);
+      }
+    }
+    return plainChunks;
+  }
+
+  private void compressChunk(byte[] plainChunk) {
     int index = chunkOffsets.size();
     chunkEpochs.addLong(0);
     chunkOffsets.addLong(0);
@@ -105,7 +141,7 @@ final class CheckpointWriter {
 
   /** Returns whether the last chunk is appended, and the audit is next. */
   boolean isCopied() {
-    return phase == Phase.COPYING && !source.hasMoreChunks();
+    return phase == Phase.COPYING && !hasMoreChunks;
   }
 
   boolean matchesDigest() {

@@ -13,6 +13,8 @@ import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.VerifyingCursor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ final class RecordChunks implements ChunkSource {
 
   /** Bounds the time of a step: small records take about four steps per chunk. */
   private static final int BYTES_PER_VISIT = 384;
+
+  /** What a step visits with the default size of a chunk. */
+  private static final int STEP_RECORD_COUNT = 1024;
 
   private final VerifyingCursor cursor;
 
@@ -126,6 +131,11 @@ final class RecordChunks implements ChunkSource {
   @Override
   public boolean hasMoreChunks() {
     return hasMoreRecords;
+  }
+
+  @Override
+  public <T> void submitStep(Supplier<T> step, Consumer<T> onResult) {
+    cursor.getStore().submitQuery(STEP_RECORD_COUNT, step, onResult);
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.sealstore.transaction.checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.replay.ReplaySnapshot;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Copies a snapshot of the replay tables into chunks. */
 final class TableChunks implements ChunkSource {
@@ -16,6 +18,12 @@ final class TableChunks implements ChunkSource {
   @Override
   public boolean hasMoreChunks() {
     return snapshot.hasNextPart();
+  }
+
+  /** The snapshot shares its rows with replay, so it is exported on the event loop. */
+  @Override
+  public <T> void submitStep(Supplier<T> step, Consumer<T> onResult) {
+    onResult.accept(step.get());
   }
 
   @Override

@@ -26,7 +26,7 @@ public final class RecordCursor {
       Comparator.comparing(Head::key, KeySlice::comparePartition)
           .thenComparing(head -> RecordIndex.isPartitionHeader(head.block()));
 
-  private final RecordStore store;
+  final RecordStore store;
   private final long lastHash;
   private final SnapshotView view;
   private final @Nullable Key table;

@@ -24,6 +24,10 @@ public final class VerifyingCursor {
     this.unvisitedDigest = bucketsDigest;
   }
 
+  public RecordStore getStore() {
+    return cursor.store;
+  }
+
   /** See {@link RecordCursor#visitRecords}. */
   public boolean visitRecords(int maxVisitCount, RecordVisitor visitor) {
     try {
