@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * access of an element decodes all of them, and can throw {@link MalformedDataException}.
  *
  * <pre>
- * list = varint elementCount, i32 sizeBytes, element*
+ * list = varint elementCount, [i32 sizeBytes, element+]
  * </pre>
  */
 final class EncodedList<T extends Record> extends AbstractList<T> implements RandomAccess {
@@ -44,10 +44,11 @@ final class EncodedList<T extends Record> extends AbstractList<T> implements Ran
 
   static <T extends Record> List<T> readList(Class<T> elementType, ByteBuf input) {
     int elementCount = FieldCodecs.readListSize(input);
+    if (elementCount == 0) {
+      return List.of();
+    }
     int sizeBytes = input.readIntLE();
-    if (sizeBytes < elementCount
-        || sizeBytes > input.readableBytes()
-        || (elementCount == 0 && sizeBytes > 0)) {
+    if (sizeBytes < elementCount || sizeBytes > input.readableBytes()) {
       throw new MalformedDataException(
           "sizeBytes="
               + sizeBytes
@@ -63,6 +64,9 @@ final class EncodedList<T extends Record> extends AbstractList<T> implements Ran
 
   static <T extends Record> void writeList(Class<T> elementType, ByteBuf output, List<T> list) {
     FieldCodecs.writeVarint(output, list.size());
+    if (list.isEmpty()) {
+      return;
+    }
     if (list instanceof EncodedList<T> encoded) {
       output
           .writeIntLE(encoded.sizeBytes)

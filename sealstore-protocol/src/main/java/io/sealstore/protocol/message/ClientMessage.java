@@ -168,7 +168,7 @@ public sealed interface ClientMessage extends Message {
       Outcome outcome,
       boolean isFromLog,
       long snapshot,
-      List<VersionedValue> values,
+      @Forwarded List<VersionedValue> values,
       List<Mismatch> mismatches,
       ReadTime time,
       @Varint long expiryBaseMillis)
