@@ -22,22 +22,19 @@ final class ReadBatch {
 
   /** Returns false for a request of another kind, or a read of too many keys. */
   boolean tryAddRequest(Waiter<ReadQuery> waiter) {
-    switch (waiter.request.request()) {
-      case ReadRequest read when read.keys().size() <= PREFETCH_KEY_COUNT -> {
-        for (int index = 0; index < read.keys().size(); index++) {
-          keys.add(read.keys().get(index));
-        }
+    ClientMessage request = waiter.request.request();
+    if (request instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT) {
+      for (int index = 0; index < read.keys().size(); index++) {
+        keys.add(read.keys().get(index));
       }
-      case CompareQuery compare -> {
-        for (int index = 0;
-            index < Math.min(compare.conditions().size(), PREFETCH_KEY_COUNT);
-            index++) {
-          keys.add(compare.conditions().get(index).key());
-        }
+    } else if (request instanceof CompareQuery compare) {
+      for (int index = 0;
+          index < Math.min(compare.conditions().size(), PREFETCH_KEY_COUNT);
+          index++) {
+        keys.add(compare.conditions().get(index).key());
       }
-      default -> {
-        return false;
-      }
+    } else {
+      return false;
     }
     waiters.add(waiter);
     return true;

@@ -62,17 +62,15 @@ final class ReadExecutor {
 
   private final Shard shard;
   private final int maxReplyBytes;
-  private final SnapshotRetention retention;
   private final Counter keyCounter;
   private final Counter rowCounter;
   private final Counter omittedCounter;
   private final Counter validationCounter;
   private final Counter comparisonCounter;
 
-  ReadExecutor(Metrics metrics, Shard shard, int maxReplyBytes, SnapshotRetention retention) {
+  ReadExecutor(Metrics metrics, Shard shard, int maxReplyBytes) {
     this.shard = shard;
     this.maxReplyBytes = maxReplyBytes;
-    this.retention = retention;
     this.keyCounter = metrics.getCounter("reader_keys", "Keys requested by point reads");
     this.rowCounter = metrics.getCounter("reader_rows", "Rows returned by scans");
     this.omittedCounter =
@@ -87,24 +85,31 @@ final class ReadExecutor {
    * few steps, unless {@code query} is about as cheap as a point read.
    */
   @Nullable ClientMessage tryCheapRequest(ShardState state, ReadQuery query, long appliedSnapshot) {
-    return executeOrRefuse(
-        state, query, query.selectSnapshot(appliedSnapshot), /* isCheap= */ true);
+    return executeOrRefuse(state, query, appliedSnapshot, /* isCheap= */ true);
   }
 
-  /** Runs {@code query} for at most a page. Returns null if it needs a further call. */
-  @Nullable ClientMessage executePage(ShardState state, ReadQuery query) {
-    return executeOrRefuse(
-        state, query, query.selectSnapshot(state.getAppliedSnapshot()), /* isCheap= */ false);
+  /**
+   * As {@link #tryCheapRequest}, but runs for up to a page. Returns null if it needs a further
+   * call.
+   */
+  @Nullable ClientMessage executePage(ShardState state, ReadQuery query, long appliedSnapshot) {
+    return executeOrRefuse(state, query, appliedSnapshot, /* isCheap= */ false);
   }
 
-  ValidateReply validateReads(ShardState state, ValidateRequest request) {
+  /** Runs on the event loop. */
+  ValidateReply validateReads(ShardState state, ValidateRequest request, ReadCost cost) {
     validationCounter.increment();
     Outcome outcome = state.getReplayer().validateReads(request.snapshot(), request.reads());
+    cost.addSteps(
+        REQUEST_STEP_COUNT
+            + (long) ROW_STEP_COUNT * request.reads().getCount()
+            + state.getReplayer().getRangeStepCount());
     return new ValidateReply(request.requestId(), state.getAppliedSnapshot(), outcome);
   }
 
   private @Nullable ClientMessage executeOrRefuse(
-      ShardState state, ReadQuery query, long snapshot, boolean isCheap) {
+      ShardState state, ReadQuery query, long appliedSnapshot, boolean isCheap) {
+    long snapshot = query.selectSnapshot(appliedSnapshot);
     long requestId = query.request().requestId();
     long horizon = state.getStore().getHorizon();
     if (snapshot < horizon) {
@@ -116,7 +121,7 @@ final class ReadExecutor {
     try {
       return isCheap
           ? runCheapRequest(state.getStore(), query, snapshot)
-          : runPage(state, query, snapshot);
+          : runPage(state.getStore(), query, snapshot, appliedSnapshot);
     } catch (CorruptRecordException e) {
       state.markCorrupt();
       return new Refusal(
@@ -131,31 +136,23 @@ final class ReadExecutor {
         : compareConditions(store, query, snapshot, CHEAP_STEP_COUNT);
   }
 
-  private @Nullable ClientMessage runPage(ShardState state, ReadQuery query, long snapshot) {
-    RecordStore store = state.getStore();
+  private @Nullable ClientMessage runPage(
+      RecordStore store, ReadQuery query, long snapshot, long appliedSnapshot) {
     store.getReadCost().addSteps(REQUEST_STEP_COUNT);
     ReadSetCheck refresh = query.refresh();
     if (refresh != null) {
-      Outcome outcome = refresh.checkNextPage(store, state.getAppliedSnapshot());
+      Outcome outcome = refresh.checkNextPage(store, appliedSnapshot);
       return outcome == null
           ? null
-          : new ValidateReply(query.request().requestId(), state.getAppliedSnapshot(), outcome);
+          : new ValidateReply(query.request().requestId(), appliedSnapshot, outcome);
     }
     return switch (query.request()) {
       case ReadRequest read -> readKeys(store, read, snapshot);
       case CompareQuery _ -> compareConditions(store, query, snapshot, PAGE_STEP_COUNT);
       case ScanRequest scan -> scanPartition(store, scan, snapshot);
       case TableScanRequest scan -> scanTable(store, scan, snapshot);
-      case ValidateRequest validate -> validateManyReads(state, validate);
       default -> throw new IllegalArgumentException("query=" + query + " is not a read");
     };
-  }
-
-  private ValidateReply validateManyReads(ShardState state, ValidateRequest request) {
-    ValidateReply reply = validateReads(state, request);
-    long stepCount = (long) ROW_STEP_COUNT * request.reads().getCount();
-    state.getStore().getReadCost().addSteps(stepCount + state.getReplayer().getRangeStepCount());
-    return reply;
   }
 
   private @Nullable ReadReply tryCheapRead(RecordStore store, ReadRequest request, long snapshot) {
@@ -255,7 +252,6 @@ final class ReadExecutor {
       return new Refusal(
           request.requestId(), Refusal.Reason.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    retention.renewSnapshot(snapshot);
     var page = new TablePage();
     cursor.visitRecords(MAX_TABLE_VISIT_COUNT, page);
     rowCounter.add(page.rows.size());

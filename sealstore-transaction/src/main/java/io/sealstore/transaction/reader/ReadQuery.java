@@ -29,7 +29,11 @@ record ReadQuery(
     return exactSnapshot == NEWEST ? appliedSnapshot : exactSnapshot;
   }
 
-  /** Returns whether this validates a few keys, which needs only the tables of replay. */
+  /** Returns whether this needs the tables of replay instead of the store. */
+  boolean isValidation() {
+    return request instanceof ValidateRequest && refresh == null;
+  }
+
   boolean isCheapValidation() {
     return request instanceof ValidateRequest validate
         && refresh == null

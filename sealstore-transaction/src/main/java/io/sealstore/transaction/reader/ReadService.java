@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
@@ -32,9 +33,11 @@ import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import io.sealstore.transaction.replay.OmittedPositions;
 import io.sealstore.transaction.store.ConditionCheck;
+import io.sealstore.transaction.store.ReadCost;
 import io.sealstore.transaction.store.ReadSetCheck;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,8 +58,13 @@ final class ReadService {
   private final Shard shard;
   private final long maxQueuedBytes;
   private final ReadExecutor executor;
+  private final SnapshotRetention retention;
   private final RequestQueue<ReadQuery> queue;
   private final FairScheduler<Waiter<ReadQuery>> scheduler;
+
+  /** For those that need the tables of replay, which only the event loop may use. */
+  private final FairScheduler<Waiter<ReadQuery>> validationScheduler;
+
   private final ColdReads coldReads;
   private final Counter scheduledCounter;
   private final Map<Reason, Counter> refusalCounters = new EnumMap<>(Reason.class);
@@ -66,14 +74,17 @@ final class ReadService {
       Environment environment,
       ReaderSettings settings,
       Shard shard,
-      ReadExecutor executor,
+      SnapshotRetention retention,
       LongConsumer partitionRequester) {
     this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
-    this.executor = executor;
+    this.executor = new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes());
+    this.retention = retention;
     this.queue = new RequestQueue<>(environment, maxQueuedBytes, this::handleTimeout);
     this.scheduler = new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
+    this.validationScheduler =
+        new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
     this.flushTimer = new OnDemandTimer(environment, () -> {});
     this.coldReads = new ColdReads(environment, partitionRequester, this::refuseUntilCurrent);
     this.scheduledCounter =
@@ -99,9 +110,18 @@ final class ReadService {
   void answerRequests(ShardState state) {
     List<Waiter<ReadQuery>> waiters =
         coldReads.selectReadyReads(state, queue.removeReady(state.getAppliedSnapshot()));
-    if (waiters.isEmpty() && scheduler.isEmpty()) {
-      return;
+    if (!waiters.isEmpty()) {
+      startRequests(state, waiters);
     }
+    runValidations(state);
+    if (state.getReplayer().isFenced()) {
+      scheduler.removeRequests(waiter -> checkRequest(state, waiter));
+    } else {
+      submitRound(state);
+    }
+  }
+
+  private void startRequests(ShardState state, List<Waiter<ReadQuery>> waiters) {
     long appliedSnapshot = state.getAppliedSnapshot();
     var batch = new ReadBatch();
     for (int index = 0; index < waiters.size(); index++) {
@@ -110,8 +130,7 @@ final class ReadService {
         continue;
       }
       if (waiter.request.isCheapValidation()) {
-        sendReply(
-            waiter.peer, executor.validateReads(state, (ValidateRequest) waiter.request.request()));
+        validateReads(state, waiter, new ReadCost());
       } else if (!batch.tryAddRequest(waiter)) {
         scheduleRequest(waiter);
       } else if (batch.isFull()) {
@@ -120,15 +139,13 @@ final class ReadService {
       }
     }
     submitBatch(state, batch, appliedSnapshot);
-    if (!scheduler.isEmpty()) {
-      scheduler.runRequests(state.getStore().getReadCost(), waiter -> tryAnswerPage(state, waiter));
-    }
   }
 
   /** Refuses all requests, so that their gateways turn to another reader at once. */
   void refuseRequests() {
     queue.removeReady(Long.MAX_VALUE).forEach(this::refuseUntilCurrent);
     scheduler.removeRequests(this::refuseUntilCurrent);
+    validationScheduler.removeRequests(this::refuseUntilCurrent);
     coldReads.refuseReads();
   }
 
@@ -257,16 +274,62 @@ final class ReadService {
     }
   }
 
-  /** Returns false if the request needs another page. */
-  private boolean tryAnswerPage(ShardState state, Waiter<ReadQuery> waiter) {
-    if (!checkRequest(state, waiter)) {
-      return true;
+  private void submitRound(ShardState state) {
+    var round = scheduler.startRound();
+    if (round == null) {
+      return;
     }
-    ClientMessage reply = executor.executePage(state, waiter.request);
-    if (reply != null) {
+    RecordStore store = state.getStore();
+    long appliedSnapshot = state.getAppliedSnapshot();
+    Map<Waiter<ReadQuery>, ClientMessage> replies = new LinkedHashMap<>();
+    store.submitQuery(
+        Math.min(round.waitingRequestCount, 2) * ReadExecutor.PREFETCH_KEY_COUNT,
+        () -> {
+          round.runRequests(
+              store.getReadCost(),
+              waiter ->
+                  replies.compute(
+                          waiter,
+                          (_, _) -> executor.executePage(state, waiter.request, appliedSnapshot))
+                      != null);
+          return replies;
+        },
+        _ -> {
+          round.finishRound();
+          replies.forEach((waiter, reply) -> handlePage(state, waiter, reply));
+        });
+  }
+
+  private void handlePage(ShardState state, Waiter<ReadQuery> waiter, ClientMessage reply) {
+    if (reply instanceof TableScanReply page) {
+      retention.renewSnapshot(page.snapshot());
+    }
+    if (checkRequest(state, waiter)) {
       sendReply(waiter.peer, reply);
     }
-    return reply != null;
+  }
+
+  private void runValidations(ShardState state) {
+    var round = validationScheduler.startRound();
+    if (round == null) {
+      return;
+    }
+    var cost = new ReadCost();
+    round.runRequests(
+        cost,
+        waiter -> {
+          if (checkRequest(state, waiter)) {
+            validateReads(state, waiter, cost);
+          }
+          return true;
+        });
+    round.finishRound();
+  }
+
+  private void validateReads(ShardState state, Waiter<ReadQuery> waiter, ReadCost cost) {
+    sendReply(
+        waiter.peer,
+        executor.validateReads(state, (ValidateRequest) waiter.request.request(), cost));
   }
 
   /** Refuses the request and returns false if the log or its connection forbids an answer. */
@@ -309,8 +372,8 @@ final class ReadService {
 
   private void scheduleRequest(Waiter<ReadQuery> waiter) {
     scheduledCounter.increment();
-    if (!scheduler.tryAddRequest(
-        waiter.peer, waiter.request.sessionId(), waiter, waiter.sizeBytes)) {
+    if (!(waiter.request.isValidation() ? validationScheduler : scheduler)
+        .tryAddRequest(waiter.peer, waiter.request.sessionId(), waiter, waiter.sizeBytes)) {
       refuseExpensiveRequest(waiter);
     }
   }
@@ -374,12 +437,13 @@ final class ReadService {
   }
 
   private static long getCallerPosition(ClientMessage request) {
-    return switch (request) {
-      case ReadRequest read -> read.selector().callerPosition();
-      case ScanRequest scan -> scan.selector().callerPosition();
-      case TableScanRequest scan -> scan.selector().callerPosition();
-      default -> 0;
-    };
+    if (request instanceof ReadRequest read) {
+      return read.selector().callerPosition();
+    }
+    if (request instanceof ScanRequest scan) {
+      return scan.selector().callerPosition();
+    }
+    return request instanceof TableScanRequest scan ? scan.selector().callerPosition() : 0;
   }
 
   /** A restore needs snapshots as the origin positions of its writes. */

@@ -71,10 +71,8 @@ public final class Reader {
     this.state = createEmptyState();
     var retention = new SnapshotRetention(settings.snapshotRetentionNanos());
     this.lagMonitor = new LagMonitor(environment);
-    var executor =
-        new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes(), retention);
     this.purges = new PurgeScheduler(context, shard);
-    this.reads = new ReadService(environment, settings, shard, executor, this::requestPartition);
+    this.reads = new ReadService(environment, settings, shard, retention, this::requestPartition);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
     this.auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));

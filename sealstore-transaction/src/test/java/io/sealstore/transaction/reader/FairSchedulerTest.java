@@ -32,13 +32,12 @@ class FairSchedulerTest {
   void addFlushHandler() {
     environment.addFlushHandler(
         FlushStage.READ_REPLIES,
-        () ->
-            scheduler.runRequests(
-                cost,
-                request -> {
-                  cost.addSteps(request.stepCount());
-                  return finishedRequests.add(request);
-                }));
+        () -> {
+          var round = scheduler.startRound();
+          if (round != null) {
+            runRound(round);
+          }
+        });
   }
 
   @Test
@@ -75,6 +74,31 @@ class FairSchedulerTest {
     assertThat(finishedRequests).containsExactly(new Request(1, 2));
     assertThat(timedOutRequests).hasSize(3);
     assertThat(scheduler.isEmpty()).isTrue();
+  }
+
+  @Test
+  void runsRequestsThatArriveDuringARoundInTheNext() {
+    addRequests(gateway, new Request(1, 1), 1);
+    var round = scheduler.startRound();
+    addRequests(gateway, new Request(1, 2), 1);
+    assertThat(scheduler.startRound()).isNull();
+
+    runRound(round);
+    assertThat(finishedRequests).containsExactly(new Request(1, 1));
+    network.runFor(0);
+
+    assertThat(finishedRequests).containsExactly(new Request(1, 1), new Request(1, 2));
+    assertThat(scheduler.isEmpty()).isTrue();
+  }
+
+  private void runRound(FairScheduler<Request>.Round round) {
+    round.runRequests(
+        cost,
+        request -> {
+          cost.addSteps(request.stepCount());
+          return finishedRequests.add(request);
+        });
+    round.finishRound();
   }
 
   /** Returns how many of {@code count} requests of one byte were admitted. */
