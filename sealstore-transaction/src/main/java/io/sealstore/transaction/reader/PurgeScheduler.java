@@ -155,6 +155,7 @@ final class PurgeScheduler {
         gateways.recordFailure(requireNonNull(purge.gateway));
       }
       int recordCount = purge.records.size();
+      state.getStore().prefetchRecords(purge.records.stream().map(DueRecord::key).toList());
       purge.records.removeIf(record -> !state.getStore().isStored(record));
       purgedCounter.add(recordCount - purge.records.size());
       if (!purge.records.isEmpty()) {

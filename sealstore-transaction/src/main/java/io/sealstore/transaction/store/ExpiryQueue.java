@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The stored records that expire, in a binary min-heap outside the Java heap. A record is
- * <i>due</i> for its purge at its expiry time, or at the log time of its write if that is later. So
- * a client that keeps writing past expiry times delays no other purge.
+ * The stored records that expire, in a 4-ary min-heap outside the Java heap. A record is <i>due</i>
+ * for its purge at its expiry time, or at the log time of its write if that is later. So a client
+ * that keeps writing past expiry times delays no other purge.
  *
  * <p>A write leaves the element of the overwritten version in place. Such stale elements are
  * dropped when they are due, or once they are the majority. A record may return to an earlier
@@ -24,6 +24,12 @@ import java.util.Set;
  */
 final class ExpiryQueue {
   private static final int ELEMENT_BYTES = 2 * Long.BYTES;
+
+  /**
+   * The children of an element are adjacent, so each level of a removal is about one cache miss.
+   */
+  private static final int CHILD_COUNT = 4;
+
   private static final int PAGE_BITS = 8;
   private static final int PAGE_BYTES = ELEMENT_BYTES << PAGE_BITS;
 
@@ -93,8 +99,9 @@ final class ExpiryQueue {
         placeElement(elementIndex, time.millis(), getLocator(elementIndex));
       }
     }
-    lowerDueTimes(2 * elementIndex + 1, maxMillis);
-    lowerDueTimes(2 * elementIndex + 2, maxMillis);
+    for (int child = 1; child <= CHILD_COUNT; child++) {
+      lowerDueTimes(CHILD_COUNT * elementIndex + child, maxMillis);
+    }
   }
 
   /** Drops a bounded number of stale elements, and returns whether another call may drop more. */
@@ -106,10 +113,18 @@ final class ExpiryQueue {
 
   /** Removes up to {@code maxCount} elements that are due by {@code timeMillis}. */
   List<DueRecord> takeDueRecords(long timeMillis, int maxCount) {
+    var locators = new LongList();
+    var dueTimes = new LongList();
+    while (locators.size < maxCount && hasDueElement(timeMillis)) {
+      dueTimes.add(getMillis(0));
+      locators.add(getLocator(0));
+      removeElement(0);
+    }
+    index.prefetchRecords(locators);
     // One commit can write a key twice, or two keys that the index does not tell apart.
     Set<DueRecord> records = new LinkedHashSet<>();
-    for (int count = 0; count < maxCount && hasDueElement(timeMillis); count++) {
-      findRecords(0);
+    for (int count = 0; count < locators.size; count++) {
+      findRecords(locators.values[count], dueTimes.values[count]);
       for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
         long record = matches.values[matchIndex];
         RecordChecksums.verifyHeader(record);
@@ -117,7 +132,6 @@ final class ExpiryQueue {
         records.add(
             new DueRecord(key, Records.getVersion(record), Records.getExpiryMillis(record)));
       }
-      removeElement(0);
     }
     return List.copyOf(records);
   }
@@ -163,9 +177,11 @@ final class ExpiryQueue {
   }
 
   private void findRecords(long elementIndex) {
-    long locator = getLocator(elementIndex);
+    findRecords(getLocator(elementIndex), getMillis(elementIndex));
+  }
+
+  private void findRecords(long locator, long dueMillis) {
     matches.size = 0;
-    long dueMillis = getMillis(elementIndex);
     index.collectExpiringRecords(locator, matches);
     int matchCount = 0;
     for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
@@ -200,19 +216,29 @@ final class ExpiryQueue {
   /** Fills the free element {@code freeIndex}, and restores the heap order. */
   private void placeElement(long freeIndex, long expiryMillis, long locator) {
     long target = freeIndex;
-    while (target > 0 && getMillis((target - 1) / 2) > expiryMillis) {
-      target = moveElement((target - 1) / 2, target);
+    while (target > 0 && getMillis((target - 1) / CHILD_COUNT) > expiryMillis) {
+      target = moveElement((target - 1) / CHILD_COUNT, target);
     }
-    for (long child = 2 * target + 1; child < elementCount; child = 2 * target + 1) {
-      if (child + 1 < elementCount && getMillis(child + 1) < getMillis(child)) {
-        child++;
-      }
+    while (CHILD_COUNT * target + 1 < elementCount) {
+      long child = findEarliestChild(target);
       if (getMillis(child) >= expiryMillis) {
         break;
       }
       target = moveElement(child, target);
     }
     setElement(target, expiryMillis, locator);
+  }
+
+  private long findEarliestChild(long parent) {
+    long earliest = CHILD_COUNT * parent + 1;
+    long earliestMillis = getMillis(earliest);
+    long endIndex = Math.min(elementCount, earliest + CHILD_COUNT);
+    for (long child = earliest + 1; child < endIndex; child++) {
+      long millis = getMillis(child);
+      earliest = millis < earliestMillis ? child : earliest;
+      earliestMillis = Math.min(millis, earliestMillis);
+    }
+    return earliest;
   }
 
   /** Returns {@code source}, which is free afterwards. */
