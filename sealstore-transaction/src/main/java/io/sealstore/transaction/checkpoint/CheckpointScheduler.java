@@ -381,14 +381,13 @@ final class CheckpointScheduler {
   }
 
   private void runStep() {
-    LogPoint now = getAppliedPoint();
     List<CheckpointWriter> copiedWriters = new ArrayList<>();
     boolean isAuditing = false;
     for (CheckpointStream stream : streams) {
       CheckpointWriter writer = stream.getWriter();
       if (writer != null) {
         stepTimer.arm(Timing.STEP_DELAY_NANOS);
-        stream.runStep(now, pace);
+        stream.runStep(getAppliedPoint(), pace);
         isAuditing |= writer.isAuditing();
         if (writer.isCopied()) {
           copiedWriters.add(writer);
