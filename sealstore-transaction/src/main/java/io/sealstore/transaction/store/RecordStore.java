@@ -57,7 +57,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final LogTimeHistory timeHistory = new LogTimeHistory();
   private final RecordWriter writer;
   private final OperationQueue operations;
-  private final WriteBuffer writeBuffer;
+  private final WriteBatcher batcher;
   private final ReadCost readCost = new ReadCost();
   private final KeySlice readKey = new KeySlice();
   private final LongList readLocators = new LongList();
@@ -80,7 +80,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     expiries = new ExpiryQueue(indexAllocator, index);
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
     operations = new OperationQueue(worker, settings.workerRecordCount());
-    writeBuffer = new WriteBuffer(operations, writer);
+    batcher = new WriteBatcher(operations, writer);
   }
 
   /** Returns what one record adds to {@link #getDigest}. */
@@ -106,7 +106,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     lastPosition = position;
     checkOpen();
     boolean isDelete = valueSize < 0;
-    writeBuffer.addWrite(
+    batcher.addWrite(
         switch (valueSize) {
           case DELETE -> Kind.DELETE;
           case EXPIRE -> Kind.PURGE;
@@ -150,7 +150,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       throw new IllegalArgumentException("version=" + version + " is not positive");
     }
     checkOpen();
-    writeBuffer.addWrite(
+    batcher.addWrite(
         Kind.RESTORE,
         source,
         prefixOffset,
@@ -186,7 +186,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   public void flushWrites() {
     if (!operations.isInOperation()) {
       checkOpen();
-      writeBuffer.submitWrites();
+      batcher.submitWrites();
       operations.waitForOperations();
     }
   }
@@ -216,7 +216,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * Makes everything that was submitted complete, now or on the worker. It does not wait for that.
    */
   public void completeOperations() {
-    writeBuffer.submitWrites();
+    batcher.submitWrites();
     operations.runUnlessDelegated();
   }
 
@@ -513,7 +513,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   private void submitOperation(int recordCount, Runnable task) {
     checkOpen();
-    writeBuffer.submitWrites();
+    batcher.submitWrites();
     operations.submitOperation(recordCount, task);
   }
 

@@ -19,6 +19,11 @@ final class RecordWriter {
   private final RecordTotals totals;
   private final ExpiryQueue expiries;
 
+  // Per write of the current batch.
+  private final long[] partitionHashes = new long[WriteBatch.CAPACITY];
+  private final long[] indexHashes = new long[WriteBatch.CAPACITY];
+  private final LongList locators = new LongList();
+
   /** Per bucket, the position through which its restored records include every write. */
   private final long[] restoredSnapshots = new long[BucketRange.BUCKET_COUNT];
 
@@ -48,17 +53,31 @@ final class RecordWriter {
   }
 
   void applyWrites(WriteBatch batch) {
-    index.prefetchRecords(batch.locators);
+    hashKeys(batch);
+    index.prefetchRecords(locators);
     var write = new Write();
     for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
       batch.readWrite(writeIndex, write);
       long previousDigest = totals.getDigest();
+      write.key.partitionHash = partitionHashes[writeIndex];
+      write.key.indexHash = indexHashes[writeIndex];
       if (!isRestored(write)) {
         applyWrite(write, index.findPrefetchedRecord(write.key, writeIndex));
       }
       if (digestListener != null && write.kind != Kind.RESTORE) {
         digestListener.accept(write.position, totals.getDigest() - previousDigest);
       }
+    }
+  }
+
+  private void hashKeys(WriteBatch batch) {
+    var key = new KeySlice();
+    locators.size = 0;
+    for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
+      batch.readKey(writeIndex, key);
+      partitionHashes[writeIndex] = key.partitionHash;
+      indexHashes[writeIndex] = key.indexHash;
+      locators.add(RecordIndex.getLocator(key));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import io.sealstore.Key;
 import java.util.Arrays;
 
 /**
@@ -34,79 +35,91 @@ final class WriteBatch {
 
   // The fields of a write in longFields. Arrays of primitives need no write barrier, and the thread
   // that applies them loads few cache lines.
-  private static final int PARTITION_HASH = 0;
-  private static final int INDEX_HASH = 1;
-  private static final int POSITION = 2;
-  private static final int EXPIRY_MILLIS = 3;
-  private static final int LONG_WIDTH = 4;
+  private static final int POSITION = 0;
+  private static final int EXPIRY_MILLIS = 1;
+  private static final int LONG_WIDTH = 2;
 
   // The fields of a write in intFields.
   private static final int KIND = 0;
   private static final int SOURCE_INDEX = 1;
   private static final int PREFIX_OFFSET = 2;
-  private static final int PREFIX_SIZE = 3;
-  private static final int SORT_KEY_OFFSET = 4;
-  private static final int SORT_KEY_SIZE = 5;
-  private static final int VALUE_OFFSET = 6;
-  private static final int VALUE_SIZE = 7;
-  private static final int INT_WIDTH = 8;
-
-  /** One per write. */
-  final LongList locators = new LongList();
+  private static final int SORT_KEY_OFFSET = 3;
+  private static final int SORT_KEY_SIZE = 4;
+  private static final int VALUE_OFFSET = 5;
+  private static final int VALUE_SIZE = 6;
+  private static final int INT_WIDTH = 7;
 
   private final long[] longFields = new long[CAPACITY * LONG_WIDTH];
   private final int[] intFields = new int[CAPACITY * INT_WIDTH];
   private final byte[][] sources = new byte[CAPACITY][];
   private int sourceCount;
+  private int writeCount;
 
   int getWriteCount() {
-    return locators.size;
+    return writeCount;
   }
 
   /** The batch must not be full. */
   @SuppressWarnings({"ReferenceEquality", "EnumOrdinal"}) // Both are used only in memory.
   void addWrite(
-      Kind kind, KeySlice key, int valueOffset, int valueSize, long expiryMillis, long position) {
-    if (sourceCount == 0 || sources[sourceCount - 1] != key.bytes) {
-      sources[sourceCount++] = key.bytes;
+      Kind kind,
+      byte[] source,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize,
+      long expiryMillis,
+      long position) {
+    if (sourceCount == 0 || sources[sourceCount - 1] != source) {
+      sources[sourceCount++] = source;
     }
-    int firstLong = getWriteCount() * LONG_WIDTH;
-    longFields[firstLong + PARTITION_HASH] = key.partitionHash;
-    longFields[firstLong + INDEX_HASH] = key.indexHash;
+    int firstLong = writeCount * LONG_WIDTH;
     longFields[firstLong + POSITION] = position;
     longFields[firstLong + EXPIRY_MILLIS] = expiryMillis;
-    int firstInt = getWriteCount() * INT_WIDTH;
+    int firstInt = writeCount * INT_WIDTH;
     intFields[firstInt + KIND] = kind.ordinal();
     intFields[firstInt + SOURCE_INDEX] = sourceCount - 1;
-    intFields[firstInt + PREFIX_OFFSET] = key.prefixOffset;
-    intFields[firstInt + PREFIX_SIZE] = key.prefixSize;
-    intFields[firstInt + SORT_KEY_OFFSET] = key.sortKeyOffset;
-    intFields[firstInt + SORT_KEY_SIZE] = key.sortKeySize;
+    intFields[firstInt + PREFIX_OFFSET] = prefixOffset;
+    intFields[firstInt + SORT_KEY_OFFSET] = sortKeyOffset;
+    intFields[firstInt + SORT_KEY_SIZE] = sortKeySize;
     intFields[firstInt + VALUE_OFFSET] = valueOffset;
     intFields[firstInt + VALUE_SIZE] = valueSize;
-    locators.add(RecordIndex.getLocator(key));
+    writeCount++;
   }
 
+  /** Sets {@code write}, except for the hashes of its key. */
   void readWrite(int writeIndex, Write write) {
     int firstLong = writeIndex * LONG_WIDTH;
-    write.key.partitionHash = longFields[firstLong + PARTITION_HASH];
-    write.key.indexHash = longFields[firstLong + INDEX_HASH];
     write.position = longFields[firstLong + POSITION];
     write.expiryMillis = longFields[firstLong + EXPIRY_MILLIS];
     int firstInt = writeIndex * INT_WIDTH;
     write.kind = KINDS[intFields[firstInt + KIND]];
-    write.key.bytes = sources[intFields[firstInt + SOURCE_INDEX]];
-    write.key.prefixOffset = intFields[firstInt + PREFIX_OFFSET];
-    write.key.prefixSize = intFields[firstInt + PREFIX_SIZE];
-    write.key.sortKeyOffset = intFields[firstInt + SORT_KEY_OFFSET];
-    write.key.sortKeySize = intFields[firstInt + SORT_KEY_SIZE];
     write.valueOffset = intFields[firstInt + VALUE_OFFSET];
     write.valueSize = intFields[firstInt + VALUE_SIZE];
+    KeySlice key = write.key;
+    key.bytes = sources[intFields[firstInt + SOURCE_INDEX]];
+    key.prefixOffset = intFields[firstInt + PREFIX_OFFSET];
+    key.prefixSize = Key.readPrefixSize(key.bytes, key.prefixOffset);
+    key.sortKeyOffset = intFields[firstInt + SORT_KEY_OFFSET];
+    key.sortKeySize = intFields[firstInt + SORT_KEY_SIZE];
+  }
+
+  /** Sets {@code key}, which must be new or have the key of the previous write, with its hashes. */
+  @SuppressWarnings("ReferenceEquality") // The same offset of the same array is the same prefix.
+  void readKey(int writeIndex, KeySlice key) {
+    int firstInt = writeIndex * INT_WIDTH;
+    byte[] source = sources[intFields[firstInt + SOURCE_INDEX]];
+    int prefixOffset = intFields[firstInt + PREFIX_OFFSET];
+    if (key.prefixOffset != prefixOffset || key.bytes != source) {
+      key.wrapPrefix(source, prefixOffset);
+    }
+    key.setSortKey(intFields[firstInt + SORT_KEY_OFFSET], intFields[firstInt + SORT_KEY_SIZE]);
   }
 
   void clear() {
     Arrays.fill(sources, 0, sourceCount, KeySlice.NO_BYTES);
     sourceCount = 0;
-    locators.size = 0;
+    writeCount = 0;
   }
 }

@@ -7,8 +7,8 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** Validates and hashes writes on the owner's thread, and submits them in batches. */
-final class WriteBuffer {
+/** Validates writes on the owner's thread, and submits them in batches. */
+final class WriteBatcher {
   private final OperationQueue operations;
   private final RecordWriter writer;
 
@@ -17,15 +17,11 @@ final class WriteBuffer {
 
   private WriteBatch batch = new WriteBatch();
 
-  /** The key of the last write of {@link #batch}. */
-  private KeySlice key = new KeySlice();
-
-  WriteBuffer(OperationQueue operations, RecordWriter writer) {
+  WriteBatcher(OperationQueue operations, RecordWriter writer) {
     this.operations = operations;
     this.writer = writer;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The same offset of the same array is the same prefix.
   void addWrite(
       Kind kind,
       byte[] source,
@@ -38,14 +34,19 @@ final class WriteBuffer {
       long position) {
     checkSlice("sortKeySize", source, sortKeyOffset, sortKeySize, Limits.MAX_SORT_KEY_BYTES);
     checkSlice("valueSize", source, valueOffset, valueSize, Limits.MAX_VALUE_BYTES);
-    if (key.prefixOffset != prefixOffset || key.bytes != source) {
-      int prefixSize = Key.readPrefixSize(source, prefixOffset);
-      Key.checkPrefixSize(prefixSize);
-      Objects.checkFromIndexSize(prefixOffset, prefixSize, source.length);
-      key.wrapPrefix(source, prefixOffset);
-    }
-    key.setSortKey(sortKeyOffset, sortKeySize);
-    batch.addWrite(kind, key, valueOffset, valueSize, expiryMillis, position);
+    int prefixSize = Key.readPrefixSize(source, prefixOffset);
+    Key.checkPrefixSize(prefixSize);
+    Objects.checkFromIndexSize(prefixOffset, prefixSize, source.length);
+    batch.addWrite(
+        kind,
+        source,
+        prefixOffset,
+        sortKeyOffset,
+        sortKeySize,
+        valueOffset,
+        valueSize,
+        expiryMillis,
+        position);
     if (batch.getWriteCount() == WriteBatch.CAPACITY) {
       submitWrites();
     }
@@ -57,7 +58,6 @@ final class WriteBuffer {
     }
     WriteBatch submitted = batch;
     batch = Objects.requireNonNullElseGet(freeBatches.poll(), WriteBatch::new);
-    key = new KeySlice(); // Its array may be reused for other keys after a flush.
     operations.submitOperation(
         submitted.getWriteCount(),
         () -> {
