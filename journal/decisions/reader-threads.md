@@ -60,4 +60,6 @@ Scans, checkpoint copies and the hashes of writes moved to the worker after thes
 - I expected compression to be wasted on random values. It halves a checkpoint ([rolling checkpoints](rolling-checkpoints.md)), so it stays.
 - The digest hashes each overwritten value again, for 1.6%. Using the stored 16-bit checksum instead would weaken the comparison of replicas.
 - Conflict replay is now the largest part of the loop, at over a quarter. Moving it needs the same queue around the replayer, and its callers turned into queries.
-- The new schedules failed three scenarios that had passed by their seed. One found a real delay: gateways learned of free disk space only when the last report expired, which failed 19 of 30 seeds before any change.
+- The new schedules failed six scenarios that had passed by their seed. One found a real delay: gateways learned of free disk space only when the last report expired, which failed 19 of 30 seeds before any change.
+  Another found too strict an oracle. A call that overlaps a running one repeats the result that its client knows, also after the key's expiry, and the oracle allowed that only for the client's own commit
+  (`OverlappingCallScenarioTest`). The other four passed again with the next change of the schedule, and were not traced.

@@ -46,6 +46,9 @@ final class HistoryOracle {
     }
   }
 
+  /** A client remembers a commit that it was told of like its own, for the repeats of a request. */
+  private record KnownDuplicate(String clientId, long position) {}
+
   private final StateModel model;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Map<Long, Operation> operationsByPosition = new HashMap<>();
@@ -57,6 +60,7 @@ final class HistoryOracle {
   private final List<Operation> abandonedOperations = new ArrayList<>();
   private final Set<Operation> repeats = new HashSet<>();
   private final Map<String, Long> lastOperationIdsAtLimit = new HashMap<>();
+  private final Set<KnownDuplicate> knownDuplicates = new HashSet<>();
   private long highestPosition;
   private long operationCount;
 
@@ -164,17 +168,20 @@ final class HistoryOracle {
         new Position(position),
         storedResult);
     Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
+    var duplicate = new KnownDuplicate(operation.clientId, position);
     getOrderProperty(operation)
         .check(
             position > operation.minimumPosition
                 || (repeats.contains(operation)
                     && hasLimitPassed(operation)
-                    && requireNonNull(first).clientId.equals(operation.clientId))
+                    && (requireNonNull(first).clientId.equals(operation.clientId)
+                        || knownDuplicates.contains(duplicate)))
                 || model.hasStateSince(
                     operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
             operation,
             new Position(position));
+    knownDuplicates.add(duplicate);
     unansweredKeys.remove(new ClientKey(operation));
     recordResult(operation, position);
   }
