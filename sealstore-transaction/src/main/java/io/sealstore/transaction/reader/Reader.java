@@ -121,9 +121,7 @@ public final class Reader {
             releases,
             checkpoints,
             () -> state);
-    environment.addMessageHandler(PollReader.class, (gateway, _) -> handlePoll(gateway));
-    environment.addMessageHandler(
-        RenewSnapshot.class, (_, renewal) -> retention.renewSnapshot(renewal.snapshot()));
+    addMessageHandlers(retention);
     this.memory =
         new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
     this.memoryGuard =
@@ -140,6 +138,12 @@ public final class Reader {
 
   ShardState getState() {
     return state;
+  }
+
+  private void addMessageHandlers(SnapshotRetention retention) {
+    environment.addMessageHandler(PollReader.class, (gateway, _) -> handlePoll(gateway));
+    environment.addMessageHandler(
+        RenewSnapshot.class, (_, renewal) -> retention.renewSnapshot(renewal.snapshot()));
   }
 
   private void closeStates() {
