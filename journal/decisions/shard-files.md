@@ -64,3 +64,14 @@ Checkpoints still rewrite all records into the log, and all records must fit in 
 - **Published files** need a file service on the storage nodes, intents and manifests in the log, a model of publication against deletion and sealing, and backups that copy files.
 - **Eviction** can reuse deferred writes and lookups, with the partition as its unit. It needs filters, so that a write to a new partition waits for no read, and table scans that read runs.
   Before files are published, it would also need checkpoints that are written from runs and restored into them, which publication then deletes. So it should come last.
+
+## Off by default
+
+The cost was first estimated at 1 to 1.8 us per commit and replica, on a busy machine. Three alternating runs on a quiet one (`baseline`, 4,096 clients, two readers summed) showed far more:
+
+| Build | 1,000 commits/s | Cold p99, ms | Writing thread, us per commit | Loop, us per commit |
+|---|---|---|---|---|
+| 003565c9, without files | 214, 215, 210 | 21.9, 21.6, 22.9 | | 7.4, 7.3, 7.4 |
+| e2dcc7f0, with files | 190, 157, 177 | 27.6, 33.0, 29.4 | 6.9, 7.8, 7.0 | 8.3, 10.2, 9.1 |
+
+The files come on top of the checkpoints in the log, so the on-sale pays twice and misses its objective. They are therefore behind `-Dsealstore.readerFiles=true` until published files replace the checkpoint writer.

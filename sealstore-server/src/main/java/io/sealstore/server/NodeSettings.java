@@ -33,6 +33,14 @@ public record NodeSettings(
           GatewaySettings.DEFAULT);
 
   private static final String MEMORY_LIMIT_PROPERTY = "sealstore.readerMemoryLimitMiB";
+
+  /**
+   * Lets a reader restart from files of its own, and serve before it has loaded them. It is off
+   * because, beside the checkpoints in the log, it costs 18% of the throughput of one host. Turn it
+   * on if restarts matter more and readers have a spare core. See journal/decisions/shard-files.md.
+   */
+  private static final String READER_FILES_PROPERTY = "sealstore.readerFiles";
+
   private static final long READER_HEAP_BYTES = 2L << 30;
   private static final long MARGIN_BYTES = 512 << 20;
 
@@ -69,7 +77,9 @@ public record NodeSettings(
                             readerCount,
                             memory::readAvailableBytes)),
                 limitBytes)
-            .withFiles(DEFAULT.reader.files().withHeapLimit(Runtime.getRuntime().maxMemory()))
+            .withFiles(
+                selectShardFiles(System.getProperty(READER_FILES_PROPERTY, "false"))
+                    .withHeapLimit(Runtime.getRuntime().maxMemory()))
             .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
         .withCluster(cluster);
@@ -110,6 +120,16 @@ public record NodeSettings(
 
   public NodeSettings withStaging(StagingSettings staging) {
     return new NodeSettings(layout, storage, reader, gateway.withStaging(staging));
+  }
+
+  private static ShardFileSettings selectShardFiles(String configuredValue) {
+    return switch (configuredValue) {
+      case "true" -> ShardFileSettings.DEFAULT;
+      case "false" -> ShardFileSettings.OFF;
+      default ->
+          throw new IllegalArgumentException(
+              READER_FILES_PROPERTY + "=" + configuredValue + " is neither true nor false");
+    };
   }
 
   static int countHostReaders(ClusterConfig cluster, String nodeId) {

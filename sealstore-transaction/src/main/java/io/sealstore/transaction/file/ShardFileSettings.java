@@ -14,6 +14,10 @@ public record ShardFileSettings(
   public static final ShardFileSettings DEFAULT =
       new ShardFileSettings(64 << 20, 48 << 20, 4 << 10, 256 << 10, 2L << 30);
 
+  /** Starts no files, and deletes existing ones, since no file system has this much free. */
+  public static final ShardFileSettings OFF =
+      new ShardFileSettings(Long.MAX_VALUE, 48 << 20, 4 << 10, 256 << 10, Long.MAX_VALUE / 4);
+
   /** A slow disk holds five buffers, whose arrays can be half as large again as their contents. */
   private static final int HEAP_BYTES_PER_BUFFER_BYTE = 40;
 
