@@ -52,8 +52,32 @@ and the expiry queue checks whether a reset has already ended a record.
 - **A backup asks for the digest of one offset,** which may have been replayed during the load. The store keeps each offset's change, and the reader derives those digests afterwards. Their sum also checks the loaded records against the savepoint.
 - **`checkpoint` erases deleted values,** and now must do so here. Deleting the files would be simplest, but would slow the restart that often follows. It forces a savepoint and a full merge instead.
 
+## Measured
+
+One reader on four CPUs of a machine with a load average above 120, so only alternating runs compare. It was killed without load and restarted three times each way, with its files and with an empty directory.
+Both ways replayed about the same log, because a checkpoint had just ended: the best case of the old way. Times count from the node's first HTTP reply, and the page cache was warm.
+
+| Records; transactions replayed | Start | Serves after, s | All records in memory after, s |
+|---|---|---|---|
+| 4M; 0.65M | Files | 7.2, 8.5, 8.2 | 13.3, 14.0, 14.5 |
+| | Checkpoint | 11.2, 9.8, 10.8 | The same as serving |
+| 12M; 0.45M | Files | 5.2, 6.0, 5.1 | 14.5, 15.7, 13.3 |
+| | Checkpoint | 13.9, 13.9, 13.8 | The same as serving |
+
+So the time until a reader serves follows the replay and no longer the records. The load itself is no faster than a restore. With 5.1M transactions since the start of the log and no checkpoint, one run at 4M records served after 7.5 s instead of 23 s.
+40M records, a cold page cache and the time to the full rate were not measured.
+
+At 87,000 commits/s, the thread that writes the files took 1.8 µs per commit for each reader, of 26.6 µs for all servers with one reader. Without merges it took 0.9 µs, two thirds of that to sort keys within partitions.
+The rate with and without files was not compared.
+
+Under load, both readers of a shard were killed three times, one with a damaged run, and then all nodes. The audit of `onsale` passed, and `log verify` found no difference.
+
 ## Wrong guesses
 
+- **The first version was no faster.** At 4M records it served after 12 to 21 s, against 10 to 18 s from a checkpoint. The scan competed with the catch-up, so both ended together, and each deferred write took a task of its own to attribute its digest.
+  Now replay goes first, and the store reports each change. The two were measured only together.
+- **After a bulk load, the first savepoint can be late.** In two runs, of 4M and 12M records, none existed after the load and its audit. I guessed that the load outruns the first copy, and started the files at 1 MiB of log instead of 64 MiB.
+  The one run with that change saved at the end, as had some without it, and two scenarios of the checkpoints' pace failed. So it was dropped, and the cause is open: the parts of split commits also delay a savepoint.
 - I first enabled the files in all scenarios. Only one failed, and that showed the mistake: every scenario that restarts a reader to test a checkpoint had stopped testing it. Scenarios now have files only where they ask for them, and random runs in half of the seeds.
 - Three of 17 mutants survived the first tests. In each, something else did the mutated code's work: a merge that was due anyway, log time that caught up with a reset, and a read that caused its own tick.
 
