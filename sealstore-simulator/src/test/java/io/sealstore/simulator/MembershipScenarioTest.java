@@ -46,12 +46,15 @@ import org.opentest4j.AssertionFailedError;
 
 /** A failed member is replaced, and a working one is never removed without a replacement. */
 class MembershipScenarioTest {
+  private static final double DEFAULT_FREE_SHARE = 0.4;
   private static final long HANGING_LATENCY_MILLIS = 6000;
 
   private SimulatedCluster cluster;
 
   /** The share of the minimum free space that another program leaves on an exhausted disk. */
-  private double freeShare = 0.4;
+  private double freeShare = DEFAULT_FREE_SHARE;
+
+  private long exhaustionSeed = 1;
 
   private ObjLongConsumer<SimulatedDirectory> spaceFault = SimulatedDirectory::limitFreeBytes;
 
@@ -428,6 +431,23 @@ class MembershipScenarioTest {
   @Test
   void servesReadsAfterFailoverWhileOtherProgramTakesEveryByte() {
     spaceFault = SimulatedDirectory::fillFileSystem;
+    assertServesReadsAfterFailoverWithoutSpace();
+  }
+
+  /** One seed can pass by chance. */
+  @Test
+  @ExpectedToFail(
+      value = "failover-on-exhausted-disks-stops-reads: the pool of free files is used up too",
+      withExceptions = CompletionException.class)
+  void servesReadsAfterFailoverWithoutFreeBytesAndFreeFiles() {
+    for (exhaustionSeed = 1; exhaustionSeed <= 20; exhaustionSeed++) {
+      freeShare = DEFAULT_FREE_SHARE;
+      assertServesReadsAfterFailoverWithoutSpace();
+      cluster.close();
+    }
+  }
+
+  private void assertServesReadsAfterFailoverWithoutSpace() {
     List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
     stopNode(fullNodes.getFirst());
     fullNodes.getFirst().start();
@@ -441,7 +461,7 @@ class MembershipScenarioTest {
   }
 
   private List<SimulatedNode> exhaustTwoDisksBesideUnreleasedEntry() {
-    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+    cluster = SimulatedCluster.startCluster(exhaustionSeed, ClusterSpec.of(1, 1, 1, 0));
     var _ = new SteadyClient(cluster, Duration.ofMillis(20));
     cluster.runFor(Duration.ofSeconds(1));
     List<SimulatedNode> fullNodes = cluster.getReplicas(0).subList(0, 2);

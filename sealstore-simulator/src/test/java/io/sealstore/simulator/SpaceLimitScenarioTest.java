@@ -51,6 +51,7 @@ class SpaceLimitScenarioTest {
       assertReadable(cluster, client);
       assertThat(tryPut(client, 1)).isTrue();
       for (int index = 2; tryPut(client, index); index++) {
+        assertThat(index).as("the number of puts before DISK_FULL").isLessThan(RECORD_COUNT);
         cluster.runFor(Duration.ofMillis(300));
       }
       assertReadable(cluster, client);

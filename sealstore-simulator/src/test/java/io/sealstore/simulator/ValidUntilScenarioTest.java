@@ -81,6 +81,22 @@ class ValidUntilScenarioTest {
         .containsExactly(Retry.Cause.CONFLICT);
   }
 
+  /** A later commit prevents the reuse of the hold, so one reader returns it. */
+  @Test
+  void abortsAttemptWhoseHoldFromReaderHasExpired() {
+    holdTicksAndPurges(cluster);
+    putHold();
+    cluster.waitForResult(
+        client.commitConditionally(DEFAULT, List.of(), writes -> writes.delete(TICKET)));
+    var purchase =
+        client.runTransaction(
+            tx -> tx.get(HOLD).thenCompose(_ -> work).thenRun(() -> tx.put(TICKET, VALUE)));
+
+    assertThat(finishAfterExpiry(purchase).retries())
+        .map(Retry::cause)
+        .containsExactly(Retry.Cause.CONFLICT);
+  }
+
   @Test
   void reusesOwnHoldWithItsStoredExpiryTime() {
     putHold();

@@ -74,6 +74,12 @@ class FullDiskTest {
 
   /** Puts {@code value}, or deletes the record if it is null. */
   private static boolean tryCommit(SealstoreClient client, int index, byte[] value) {
+    return tryCommit(client, index, value, System.nanoTime() + ProcessCluster.TIMEOUT.toNanos());
+  }
+
+  /** Repeats a commit that the slowdown before DISK_FULL sheds, until {@code deadlineNanos}. */
+  private static boolean tryCommit(
+      SealstoreClient client, int index, byte[] value, long deadlineNanos) {
     try {
       client.runTransaction(transaction -> {
         if (value == null) {
@@ -85,9 +91,10 @@ class FullDiskTest {
       });
       return true;
     } catch (NotAppliedException e) {
-      if (e.getReason() == NotAppliedException.Reason.OVERLOADED) {
+      if (e.getReason() == NotAppliedException.Reason.OVERLOADED
+          && System.nanoTime() - deadlineNanos < 0) {
         assertThat(e).hasMessageContaining("the disks are nearly full");
-        return tryCommit(client, index, value);
+        return tryCommit(client, index, value, deadlineNanos);
       }
       assertThat(e.getReason()).isEqualTo(NotAppliedException.Reason.DISK_FULL);
       return false;

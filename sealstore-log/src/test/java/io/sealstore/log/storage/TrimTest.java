@@ -187,6 +187,27 @@ class TrimTest {
     fixture.runFor(200);
     assertThat(node.health.trimOffset).isEqualTo(90);
     assertThat(node.health.disk.storedBytes()).isLessThan(50_000);
+    assertThat(node.getMetric("storage_free_bytes")).isGreaterThan(50_000);
+  }
+
+  @Test
+  void sealsAndTrimsAfterEntriesUseUpReserveOnFullFileSystem() {
+    node.writeEntries(1, 1, 101);
+    fixture.runFor(10);
+    node.disk.capacityBytes = node.disk.getUsedBytes();
+    fixture.runFor(200);
+    for (long offset = 101; offset <= 1000; offset++) {
+      node.deliver(new Write(1, offset, createEntry(1, offset), /* mayUseReserve= */ true));
+      fixture.runFor(1);
+    }
+    long endOffset = node.takeAcknowledgedOffsets().length + 1L;
+
+    assertThat(node.health.isDiskFull).isTrue();
+    assertThat(endOffset).isLessThan(1000);
+    assertThat(node.sealEpoch(1).entryRuns()).containsExactly(1, 1, endOffset - 1);
+    node.deliver(new Trim(endOffset - 10, endOffset - 5, ANCHOR));
+    fixture.runFor(200);
+    assertThat(node.getMetric("storage_free_bytes")).isGreaterThan(50_000);
   }
 
   private List<String> listFilesWithEntries() {
