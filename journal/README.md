@@ -60,6 +60,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Reads beside the barrier](decisions/read-path.md)
 - [Which replica serves a read](decisions/reader-selection.md)
 - [Reader state: an off-heap multi-version store](decisions/reader-state.md)
+- [A reader's threads](decisions/reader-threads.md)
 - [Reconfiguration](decisions/reconfiguration.md)
 - [A record is encoded once](decisions/record-bytes.md)
 - [The log decides the outcome of a request](decisions/request-identity.md)
@@ -107,6 +108,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [40M records on one machine](measurements/single-host.md)
 - [Do the new tests fail on the first release?](measurements/tests-against-first-release.md)
 - [1,000 machines](measurements/thousand-machines.md)
+- [Where the time of a commit goes on 14 CPUs](measurements/threads-on-one-host.md)
 
 ## Bugs, by mechanism
 
