@@ -99,3 +99,9 @@ The cost was first estimated at 1 to 1.8 us per commit and replica, on a busy ma
 | e2dcc7f0, with files | 190, 157, 177 | 27.6, 33.0, 29.4 | 6.9, 7.8, 7.0 | 8.3, 10.2, 9.1 |
 
 The files come on top of the checkpoints in the log, so the on-sale pays twice and misses its objective. They are therefore behind `-Dsealstore.readerFiles=true` until published files replace the checkpoint writer.
+
+## What published files and eviction still need
+
+- Published runs must be equal on all replicas. Block checksums are now seeded with a random file id, and flush points are local. So derive the id from the intent's offset, and force a savepoint at the request's offset. The verdicts must be published too, or feeds end at a restart.
+- Eviction should follow publication, or checkpoints would have to be written from runs. It needs a filter on partition hashes, lookups for deferred writes, totals that survive an eviction, and table scans from runs.
+- After a bulk load, two runs had no savepoint yet. The cause is unknown; starting the files at 1 MiB of log did not help.
