@@ -1,11 +1,10 @@
 # A commit claims that its key was absent at an earlier snapshot
 
-**Open.** Seed 251 on a branch with paced reads violated the oracle: "commits although a record that it read has expired".
+**Fixed.** Seed 251 on a branch with paced reads violated the oracle: "commits although a record that it read has expired".
 
-**Cause.** `TransactionRunner.commitAfterValidation` validates the function's reads at one snapshot, looks the idempotency key up at a later one, and commits at the first with the key as absent.
-Another call's record of that key existed at the first snapshot, and expired before the lookup.
+**Cause.** A last attempt that had lost to its own key validated the function's reads at one snapshot, looked the key up at a later one, and committed at the first with the key as absent.
+Another call's record of that key existed at the first snapshot, and expired before the lookup. No caller could see an effect.
 
-**Effect,** by reading: none that a caller can see. The key is absent at the commit's position, and the other reads are validated up to there, so a complete retry would commit the same writes.
-But any change of the simulator's schedule can meet this violation again.
+**Fix.** The lookup comes first, and the commit uses its snapshot. The validation that follows covers it. A read at exactly the validated snapshot would have worked too, but can fail as too old.
 
-**Likely fix.** Look the key up at exactly the validated snapshot, and add it to the attempt's `validUntil`.
+**Test.** `RepeatTest.commitsLastAttemptAtSnapshotAtWhichKeyWasAbsent`.

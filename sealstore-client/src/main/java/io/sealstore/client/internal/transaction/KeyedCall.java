@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,16 +136,25 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
 
   /** Ends the call with the key's stored outcome, or runs {@code onUnused} if there is none. */
   void lookUpOutcome(Runnable onUnused) {
+    lookUpRecord(snapshot -> onUnused.run(), onUnused);
+  }
+
+  /** As {@link #lookUpOutcome}, with a current snapshot at which the key is unused. */
+  void findUnusedSnapshot(LongConsumer onUnused) {
+    lookUpRecord(onUnused, () -> findUnusedSnapshot(onUnused));
+  }
+
+  private void lookUpRecord(LongConsumer onUnused, Runnable onDeletedLater) {
     var unused =
         new RecordLookup(session, options, deadlineNanos, recordKey)
             .startRequest()
-            .handle((record, failure) -> {
+            .handle((reply, failure) -> {
               if (failure != null) {
                 result.completeExceptionally(failure);
-              } else if (IdempotencyRecord.isOutcome(record)) {
-                acceptOutcome(record, onUnused);
+              } else if (IdempotencyRecord.isOutcome(reply.values().get(0))) {
+                acceptOutcome(reply.values().get(0), onDeletedLater);
               } else {
-                onUnused.run();
+                onUnused.accept(reply.snapshot());
               }
               return null;
             });

@@ -6,11 +6,10 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.transaction.SnapshotSelector;
-import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
 
 /** Reads the value and version of one record after a barrier, outside of any transaction. */
-final class RecordLookup extends SingleRequest<VersionedValue> {
+final class RecordLookup extends SingleRequest<ReadReply> {
   private final Key key;
 
   RecordLookup(Session session, TransactionOptions options, long deadlineNanos, Key key) {
@@ -21,7 +20,7 @@ final class RecordLookup extends SingleRequest<VersionedValue> {
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0);
     return new ReadRequest(requestId, priority, selector, List.of(key));
   }
 
@@ -34,12 +33,11 @@ final class RecordLookup extends SingleRequest<VersionedValue> {
   @Override
   protected void handleReply(ClientMessage message) {
     var reply = (ReadReply) message;
-    VersionedValue stored = reply.values().get(0);
-    if (stored.isOmitted()) {
+    if (reply.values().get(0).isOmitted()) {
       session.dispatcher.submitRequest(this);
       return;
     }
     session.advanceKnownPosition(reply.snapshot());
-    result.complete(stored);
+    result.complete(reply);
   }
 }

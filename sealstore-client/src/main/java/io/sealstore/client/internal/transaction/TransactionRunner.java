@@ -362,7 +362,7 @@ final class TransactionRunner<T extends @Nullable Object>
               attempt.writes,
               0,
               null,
-              position -> validateCallerReads(outcome.causeHash()),
+              position -> requireNonNull(keyedCall).findUnusedSnapshot(this::validateCallerReads),
               this::handleFailure));
     } else {
       String detail =
@@ -379,16 +379,24 @@ final class TransactionRunner<T extends @Nullable Object>
     return keyedCall != null && keyedCall.recordKey.equals(key);
   }
 
-  /** A fence changes nothing that the function has read, so it does not fail the last attempt. */
-  private void validateCallerReads(long recordHash) {
+  /**
+   * A fence changes nothing that the function has read, so it does not fail the last attempt. That
+   * commits at {@code keySnapshot}, where its key is unused, if its other reads still hold there.
+   */
+  private void validateCallerReads(long keySnapshot) {
     ReadSet reads = attempt.reads.createReadSet();
+    long recordHash = requireNonNull(keyedCall).recordKey.getHash();
     long[] callerHashes =
         Arrays.stream(reads.keyHashes()).filter(hash -> hash != recordHash).toArray();
     var listener =
         new Validation.Listener() {
           @Override
           public void handleValidation(long barrierSnapshot, Outcome outcome) {
-            commitAfterValidation(barrierSnapshot, outcome);
+            if (outcome.verdict() == Verdict.COMMITTED) {
+              commitAttempt(keySnapshot);
+            } else {
+              retryAfterAbort(outcome, /* isCommitConflict= */ false);
+            }
           }
 
           @Override
@@ -401,15 +409,6 @@ final class TransactionRunner<T extends @Nullable Object>
             attempt,
             new ReadSet(callerHashes, reads.ranges(), reads.optionalValidity()),
             listener));
-  }
-
-  private void commitAfterValidation(long snapshot, Outcome outcome) {
-    if (outcome.verdict() == Verdict.COMMITTED) {
-      // If the key is unused now, it was so at the snapshot, or the commit conflicts.
-      lookUpDuplicate(() -> commitAttempt(snapshot));
-    } else {
-      retryAfterAbort(outcome, /* isCommitConflict= */ false);
-    }
   }
 
   /** Completes this transaction as a repeat, or runs {@code onUnused} if its key is unused. */

@@ -30,6 +30,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
@@ -110,6 +111,37 @@ class RepeatTest {
     cluster.answerRead(LATER_SNAPSHOT, RECORD);
 
     assertThat(getValue(result).isDuplicate()).isTrue();
+  }
+
+  /** Another call's record can expire between the snapshots of the lookup and the validation. */
+  @Test
+  void commitsLastAttemptAtSnapshotAtWhichKeyWasAbsent() {
+    var result =
+        cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ true);
+    cluster.answerRead(LATER_SNAPSHOT, ABSENT);
+    long reserveId = cluster.receiveRequest(ReserveRequest.class).requestId();
+    cluster.sendReply(new ReserveReply(reserveId, ReserveReply.Status.GRANTED, 0));
+
+    long lookupSnapshot = 0;
+    long validatedSnapshot = 0;
+    for (int offset = 30; !cluster.isNextRequest(CommitRequest.class); offset++) {
+      if (cluster.isNextRequest(ValidateRequest.class)) {
+        validatedSnapshot = Position.getSnapshotAt(offset);
+        long requestId = cluster.receiveRequest(ValidateRequest.class).requestId();
+        cluster.sendReply(
+            new ValidateReply(requestId, validatedSnapshot, new Outcome(Verdict.COMMITTED, 0, 0)));
+      } else {
+        lookupSnapshot = Position.getSnapshotAt(offset);
+        cluster.answerRead(lookupSnapshot, ABSENT);
+      }
+    }
+
+    assertThat(cluster.acceptCommit().transaction().snapshot())
+        .isEqualTo(lookupSnapshot)
+        .isLessThanOrEqualTo(validatedSnapshot);
+    assertThat(getValue(result).kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
   }
 
   @Test
