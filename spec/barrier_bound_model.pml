@@ -19,13 +19,27 @@ bool isExpiring[END + 1];
 byte released;
 
 /* The sequencer's bounds. */
-byte lastWrite[SLOT_COUNT];
+byte lastKey[SLOT_COUNT], lastWrite[SLOT_COUNT], otherKeysWrite[SLOT_COUNT];
 byte floor;
 
 byte snapshot, barrierOffset, bound;
 bool hasReply, hasBarrier;
 
 #define VERSION(offset, key) version[(offset) * KEY_COUNT + (key)]
+#define SLOT(key) ((key) % SLOT_COUNT)
+#define BOUND(key) (lastKey[SLOT(key)] == (key) -> lastWrite[SLOT(key)] : otherKeysWrite[SLOT(key)])
+
+inline record_write() {
+  if
+  :: lastKey[SLOT(key)] != key ->
+#ifndef MUTANT_RULE_7_COLLISION_FORGETS_WRITE
+     otherKeysWrite[SLOT(key)] = lastWrite[SLOT(key)];
+#endif
+     lastKey[SLOT(key)] = key
+  :: else -> skip
+  fi;
+  lastWrite[SLOT(key)] = released
+}
 
 inline release_entry() {
   released++;
@@ -46,7 +60,7 @@ inline release_entry() {
      :: skip
      fi;
      if
-     :: lastWrite[key % SLOT_COUNT] = released
+     :: record_write()
 #ifdef MUTANT_RULE_7_BOUND_OMITS_RESUBMISSION
      :: skip
 #endif
@@ -67,7 +81,7 @@ active proctype run_log() {
   do
   :: atomic { released < END -> release_entry() }
   :: d_step {
-       for (index : 0 .. SLOT_COUNT - 1) { lastWrite[index] = 0 }
+       for (index : 0 .. SLOT_COUNT - 1) { lastKey[index] = 0; lastWrite[index] = 0; otherKeysWrite[index] = 0 }
        index = 0;
 #ifndef MUTANT_RULE_7_EPOCH_STARTS_WITHOUT_BOUND
        floor = released
@@ -78,18 +92,19 @@ active proctype run_log() {
   od
 }
 
-/* The read is of both keys, which may be in two shards. */
+/* The read is of the first key, or of both, which may be in two shards. */
 active proctype run_read() {
-  byte index;
+  byte index, lastReadKey;
   bool hasExpiringRecord;
+  select(lastReadKey : 0 .. KEY_COUNT - 1);
   do
   :: atomic { !hasReply -> select(snapshot : 0 .. released); hasReply = true }
   :: d_step {
        !hasBarrier;
        barrierOffset = released;
-       bound = MAX(floor, lastWrite[0]);
+       bound = MAX(floor, BOUND(0));
 #ifndef MUTANT_RULE_7_BOUND_OF_FIRST_KEY
-       bound = MAX(bound, lastWrite[1 % SLOT_COUNT]);
+       bound = MAX(bound, BOUND(lastReadKey));
 #endif
        hasBarrier = true
      }
@@ -97,12 +112,12 @@ active proctype run_read() {
   od;
   atomic {
 #ifndef MUTANT_RULE_7_BOUND_COVERS_EXPIRING_RECORD
-    hasExpiringRecord = isExpiring[VERSION(snapshot, 0)] || isExpiring[VERSION(snapshot, 1)];
+    hasExpiringRecord = isExpiring[VERSION(snapshot, 0)] || isExpiring[VERSION(snapshot, lastReadKey)];
 #endif
     if
     :: snapshot < barrierOffset && snapshot >= bound && !hasExpiringRecord ->
        REACH(WITNESS_EARLY_REPLY_IS_USED, VERSION(snapshot, 0) != 0);
-       for (index : 0 .. KEY_COUNT - 1) {
+       for (index : 0 .. lastReadKey) {
          CHECK(promise2_serializability, VERSION(snapshot, index) == VERSION(barrierOffset, index))
        }
     :: else -> skip /* The reply includes the barrier's offset, or the read runs again. */

@@ -171,3 +171,14 @@ transactions used the memory, it was 11%. `hot-seats` is unchanged.
 The unrelated p99 of 143 ms beside `best-available-recipe` is most likely its opening burst: 400 scans of 1,200 seats, in code that is not compiled yet, whose
 replies share the gateways' connections to the readers. It was 108 ms in a new cluster's first run and 5 to 6 ms in the next two, and in a later run
 the slow calls lay in the first 45 ms.
+
+## A crowd behind slow holders
+
+On [separate machines](../measurements/separate-machines-0.4.0.md), 25,000 reservations caused 1.6 million refusals, a third of them expired, and the queue took 45% of the sequencer's saturated loop.
+The simulator shows the cause with 20 seats, 820 visits per second and seat, and a twelfth of the clients 400 ms slower than the others: 20 reservations a second, 90% of them expired, and 4,000 refusals.
+
+- **A lease was too short.** A retry gets its values with the conflict, so its attempt took no time, and its claim got the minimum of 250 ms. A claim now has the longest recent attempt. Expiries fell to 10 to 45%.
+- **Each refused transaction entered two sorted indexes,** once per key and partition, although it would never get a turn. It now follows the holder alone, outside the indexes. So it also no longer links the queues of adjacent seats.
+
+Neither helps the fast clients' latency, which stays at one or two slow turns (p99 0.8 to 1.9 s, against 0.8 to 3.5 s), and holds fell from 125 to 60 a second, because slow turns now run to their end.
+That is the price of giving a slow client its turn at all. A pause between two turns at one key would bound their share of its time. It was not built: it needs state for idle keys, and clients leave a slow gateway within seconds.

@@ -44,3 +44,9 @@ reproduced that, and two related faults. None affects safety, and the first two 
 | A second stripe fails while the first is still unreachable | A new probe has no answers yet, so the round fell back to the first stripe | It moves only to a stripe that has answered |
 
 In the first two cases the round did not move within the test's 250 ms, and by the code never would; the third cost one more move.
+
+## Collisions on a slow network
+
+On separate machines, one gateway repeated 57% of its reads. The table of bounds was sized for a reader that is 1 ms behind, and there it was 10 to 20 ms: by arithmetic, 8% of the keys and a fifth of the reads met another key's write.
+A slot now keeps the hash of its last write, so only a second key raises the others' bounds: 0.3% of the keys. A table of 25 times the size would do the same, with 25 MB instead of 3.
+Checkpoint entries, which the filter does not inspect, and hot keys explain an unmeasured part of the rest.

@@ -14,16 +14,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBounds {
   /**
-   * Keys that share a slot raise each other's bounds. At a million writes per second, that affects
-   * one key in 100 of a reader that is 1 ms behind.
+   * A write raises the bounds of the other keys of its slot once a second key is written there. At
+   * a million writes per second, that affects one key in 150 of a reader that is 15 ms behind.
    */
   private static final int SLOT_COUNT = 1 << 17;
+
+  private static final int LAST_HASH = 0;
+  private static final int LAST_OFFSET = 1;
+  private static final int OTHER_KEYS_OFFSET = 2;
+  private static final int SLOT_LENGTH = 3;
 
   private record UnreleasedWrites(long offset, long @Nullable [] keyHashes) {}
 
   private final GrantFilter filter;
   private final Queue<UnreleasedWrites> unreleasedWrites = new ArrayDeque<>();
-  private final long[] lastWriteOffsets = new long[SLOT_COUNT];
+
+  /** Each has the hash and the offset of its last write, and a bound for its other keys. */
+  private final long[] slots = new long[SLOT_COUNT * SLOT_LENGTH];
 
   /** The last released offset whose writes are unknown. */
   private long unknownOffset;
@@ -56,7 +63,7 @@ final class WriteBounds {
         unknownOffset = writes.offset();
       } else {
         for (long keyHash : writes.keyHashes()) {
-          lastWriteOffsets[getSlot(keyHash)] = writes.offset();
+          recordWrite(keyHash, writes.offset());
         }
       }
     }
@@ -66,13 +73,27 @@ final class WriteBounds {
     long[] keyHashes = request.keyHashes();
     byte[] unwrittenCounts = new byte[keyHashes.length];
     for (int index = 0; index < keyHashes.length; index++) {
-      long lastWriteOffset = Math.max(unknownOffset, lastWriteOffsets[getSlot(keyHashes[index])]);
+      long lastWriteOffset = Math.max(unknownOffset, getBound(keyHashes[index]));
       unwrittenCounts[index] = (byte) Math.min(releasedOffset - lastWriteOffset, Byte.MAX_VALUE);
     }
     return new Watermark(request.requestId(), releasedOffset + 1, unwrittenCounts);
   }
 
-  private static int getSlot(long keyHash) {
-    return (int) keyHash & (SLOT_COUNT - 1);
+  private void recordWrite(long keyHash, long offset) {
+    int start = getSlotStart(keyHash);
+    if (slots[start + LAST_HASH] != keyHash) {
+      slots[start + OTHER_KEYS_OFFSET] = slots[start + LAST_OFFSET];
+      slots[start + LAST_HASH] = keyHash;
+    }
+    slots[start + LAST_OFFSET] = offset;
+  }
+
+  private long getBound(long keyHash) {
+    int start = getSlotStart(keyHash);
+    return slots[start + (slots[start + LAST_HASH] == keyHash ? LAST_OFFSET : OTHER_KEYS_OFFSET)];
+  }
+
+  private static int getSlotStart(long keyHash) {
+    return ((int) keyHash & (SLOT_COUNT - 1)) * SLOT_LENGTH;
   }
 }

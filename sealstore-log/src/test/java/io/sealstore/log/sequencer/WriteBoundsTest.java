@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class WriteBoundsTest {
   private static final long START_OFFSET = 10;
 
-  /** Each byte of an input is the hash of a written key. */
+  /** Each byte of an input is a written key. Those from 10 on share a slot. */
   private final WriteBounds bounds =
       new WriteBounds(
           new GrantFilter() {
@@ -19,7 +19,9 @@ class WriteBoundsTest {
               return new Decision(
                   true,
                   new byte[0],
-                  IntStream.range(0, input.length).mapToLong(index -> input[index]).toArray());
+                  IntStream.range(0, input.length)
+                      .mapToLong(index -> toHash(input[index]))
+                      .toArray());
             }
 
             @Override
@@ -48,9 +50,28 @@ class WriteBoundsTest {
     assertThat(countUnwrittenOffsets(13)).containsExactly(1, 0, 1, 1);
   }
 
+  @Test
+  void separatesLastWrittenKeyOfSlotFromItsOtherKeys() {
+    bounds.filterRequest(10, new byte[] {10});
+    bounds.filterRequest(11, new byte[] {11});
+    bounds.filterRequest(12, new byte[] {11});
+
+    assertThat(countUnwrittenOffsets(11, IntStream.of(10, 11, 12))).containsExactly(0, 1, 1);
+    assertThat(countUnwrittenOffsets(13, IntStream.of(10, 11, 12))).containsExactly(2, 0, 2);
+  }
+
+  private static long toHash(int key) {
+    return key < 10 ? key : (long) key << Integer.SIZE;
+  }
+
   private byte[] countUnwrittenOffsets(long watermark) {
+    return countUnwrittenOffsets(watermark, IntStream.of(1, 2, 3, 4));
+  }
+
+  private byte[] countUnwrittenOffsets(long watermark, IntStream keys) {
     bounds.advanceWatermark(watermark);
-    Watermark reply = bounds.createReply(new WatermarkRequest(1, 1, new long[] {1, 2, 3, 4}));
+    long[] keyHashes = keys.mapToLong(WriteBoundsTest::toHash).toArray();
+    Watermark reply = bounds.createReply(new WatermarkRequest(1, 1, keyHashes));
     assertThat(reply.watermark()).isEqualTo(watermark);
     return reply.unwrittenCounts();
   }

@@ -30,6 +30,11 @@ final class HeldReads {
     rangeCount -= holder.claim.reads().ranges().size();
   }
 
+  /** Returns the last holder before {@code waiter} that has read what it writes. */
+  @Nullable Reservation findLastHolder(Reservation waiter) {
+    return index.findLastOverlap(waiter.writes, /* latest= */ null);
+  }
+
   /**
    * Returns a refusal if {@code record} writes what a holder below {@code rank} has read. Its cause
    * is the hash of that read's key or partition.

@@ -60,8 +60,8 @@ final class Reservation {
   boolean isRefused;
 
   /**
-   * Whether this waiter blocks nobody, because it is new or follows a long attempt. Otherwise the
-   * writers of its other keys would wait for that attempt too.
+   * Whether this waiter blocks nobody, because it is new, will get no turn, or follows a long
+   * attempt. Otherwise the writers of its other keys would wait for its blocker too.
    */
   boolean isSuspended = true;
 

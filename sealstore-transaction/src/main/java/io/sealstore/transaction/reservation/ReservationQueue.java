@@ -167,8 +167,7 @@ public final class ReservationQueue {
             - slackNanos;
     if (replaced != null) {
       reservation.rank = replaced.rank;
-
-    } else {
+    } else if (mayHold(reservation)) {
       joinWaitingReaders(reservation);
     }
     long maxLongWaitNanos = timeoutNanos / 2;
@@ -263,6 +262,11 @@ public final class ReservationQueue {
         }
       }
     }
+    for (Reservation follower : holder.followers) {
+      if (follower.isSuspended && !mayHold(follower)) {
+        removed.add(follower);
+      }
+    }
     for (Reservation waiter : removed) {
       sendDecision(waiter, Status.DISMISSED);
     }
@@ -281,6 +285,7 @@ public final class ReservationQueue {
   private void removeExpiredReservations() {
     long nowNanos = environment.getNanoTime();
     Set<Reservation> expired = new LinkedHashSet<>();
+    List<Reservation> preempting = new ArrayList<>();
     for (Reservation reservation : reservationsById.values()) {
       if (nowNanos - reservation.deadlineNanos >= 0) {
         expired.add(reservation);
@@ -296,14 +301,13 @@ public final class ReservationQueue {
       } else if (!reservation.isHolder()
           && nowNanos - reservation.lastRequestNanos >= MAX_SILENCE_NANOS) {
         expired.add(reservation);
+      } else if (nowNanos - reservation.preemptionNanos >= 0) {
+        preempting.add(reservation);
       }
     }
     removeReservations(expired);
-    for (Reservation waiter : List.copyOf(reservationsById.values())) {
-      if (!waiter.isHolder()
-          && nowNanos - waiter.preemptionNanos >= 0
-          && reservationsById.containsKey(waiter.id)) {
-
+    for (Reservation waiter : preempting) {
+      if (!waiter.isHolder() && reservationsById.containsKey(waiter.id)) {
         dismissLongAttempts(
             waiter, waiter.deadlineNanos - LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS - nowNanos);
       }
@@ -389,17 +393,20 @@ public final class ReservationQueue {
   private @Nullable Reservation findBlocker(Reservation reservation) {
     Reservation longAttempt =
         reservation.isSuspended ? longAttempts.findBlocker(reservation) : null;
-    return longAttempt != null
-        ? longAttempt
-        : reads.findLastOverlap(
-            reservation.writes, writes.findLastOverlap(reservation.reads, null));
+    if (longAttempt != null) {
+      return longAttempt;
+    }
+    // One that will get no turn has no reason to wait for the turns of others.
+    return mayHold(reservation)
+        ? reads.findLastOverlap(reservation.writes, writes.findLastOverlap(reservation.reads, null))
+        : heldReads.findLastHolder(reservation);
   }
 
   private void grantOrFollow(Reservation reservation, @Nullable Reservation blocker) {
     reservation.blocker = blocker;
     if (blocker != null && LongAttempts.isLong(blocker)) {
       reservation.isStarving = true; // If they were dismissed, its many followers would collide.
-    } else if (reservation.isSuspended) {
+    } else if (reservation.isSuspended && mayHold(reservation)) {
       reservation.isSuspended = false;
       reads.addAccesses(reservation.reads);
       writes.addAccesses(reservation.writes);

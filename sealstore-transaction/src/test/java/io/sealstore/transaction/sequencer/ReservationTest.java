@@ -366,6 +366,21 @@ class ReservationTest {
   }
 
   @Test
+  void letsTransactionThatOnlyMetReservationWaitForHolderAloneAndBlockNobody() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    reserveKeys(2, readKeys(SEAT), SEAT);
+    List<Key> seats = List.of(SEAT, NEXT_SEAT);
+    reserveClaim(3, new Claim(readKeys(SEAT, NEXT_SEAT), seats, 10_000, /* isStarving= */ false));
+    reserveKeys(4, readKeys(NEXT_SEAT), NEXT_SEAT);
+    assertThat(decisions).containsOnlyKeys(1L, 4L);
+
+    assertThat(writeKeys(1, SEAT)).isNull();
+
+    assertThat(decisions.get(2L).status()).isEqualTo(Status.GRANTED);
+    assertThat(decisions.get(3L).status()).isEqualTo(Status.DISMISSED);
+  }
+
+  @Test
   void endsLeaseAndSkipsWaitersOfLostGateway() {
     reserveKeys(1, readKeys(SEAT), SEAT);
     reserveKeys(2, readKeys(SEAT), SEAT);

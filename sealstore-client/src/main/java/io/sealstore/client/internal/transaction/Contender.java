@@ -43,8 +43,11 @@ final class Contender {
 
   private long grantNanos;
 
-  /** The duration of the last turn if its lease may have been too short, as for a large record. */
-  private long lostTurnNanos;
+  /**
+   * The longest recent attempt or lost turn. The last attempt alone is no measure, because it may
+   * have got its values with a conflict, and a large record takes long after its attempt.
+   */
+  private long claimedNanos;
 
   private long causeHash;
   private long contentionStartNanos;
@@ -64,6 +67,7 @@ final class Contender {
   /** Counts {@code conflict}, and returns whether the next attempt should wait for its turn. */
   boolean recordConflict(Outcome conflict, long attemptNanos) {
     conflictCount++;
+    claimedNanos = Math.max(claimedNanos, attemptNanos);
     causeHash = conflict.causeHash();
     if (causeHash != 0 && session.getReservedCauseHash() == causeHash) {
       // A slow client would otherwise lose as often again in each transaction on a hot key.
@@ -107,7 +111,7 @@ final class Contender {
             reads,
             writtenKeys,
             refusedHashes,
-            Math.max(attemptNanos, lostTurnNanos),
+            Math.max(attemptNanos, claimedNanos),
             isRequeued || isStarving());
     if (!isRequeued) {
       reservationId = session.environment.getRandom().nextLong(1, Long.MAX_VALUE);
@@ -130,7 +134,7 @@ final class Contender {
       return;
     }
     long turnNanos = session.environment.getNanoTime() - grantNanos;
-    lostTurnNanos = turnNanos > LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS ? turnNanos : 0;
+    claimedNanos = turnNanos > LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS ? turnNanos : 0;
     if (reply.isFromLog()) {
       session.setReservedCauseHash(causeHash);
       reservationId = NO_RESERVATION;
@@ -218,9 +222,9 @@ final class Contender {
             // A holder has written nothing. If all that starve queued again, the queue would last.
             lossCount = 0;
             lostAttemptNanos = 0;
-            lostTurnNanos = 0;
             contentionStartNanos = session.environment.getNanoTime();
           }
+          claimedNanos = 0;
           reservationId = NO_RESERVATION;
           onTurn.accept(reply.position());
         }
