@@ -5,6 +5,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 
 ## Decisions
 
+- [Table permissions, quotas and slow requests](decisions/access-and-quotas.md)
 - [The append path](decisions/append-path.md)
 - [Restores to a time, and retention, under clock jumps](decisions/backup-under-clock-jumps.md)
 - [Backup and restore](decisions/backup.md)

@@ -164,6 +164,14 @@ public final class Key implements Comparable<Key> {
     return Arrays.equals(bytes, findTableName(bytes, keyOffset), endOffset, table, 0, table.length);
   }
 
+  /** Internal. As {@link #isInTable}, for every table whose name starts with {@code prefix}. */
+  public static boolean hasTablePrefix(byte[] bytes, int keyOffset, byte[] prefix) {
+    int nameOffset = findTableName(bytes, keyOffset);
+    int endOffset =
+        Math.min(nameOffset + prefix.length, keyOffset + HEADER_BYTES + bytes[keyOffset]);
+    return Arrays.equals(bytes, nameOffset, endOffset, prefix, 0, prefix.length);
+  }
+
   /** Internal. Returns whether the encoded key is a record or a counter of a reserved table. */
   public static boolean isInSystemTable(byte[] bytes, int keyOffset) {
     return bytes[findTableName(bytes, keyOffset)] == SYSTEM_TABLE_PREFIX;

@@ -54,7 +54,7 @@ final class CredentialsCommand {
     @Option(
         names = "--access",
         paramLabel = "ACCESS",
-        description = "For a client: read-only, read-write or admin.")
+        description = "For a client: monitor, read-only, read-write or admin.")
     @Nullable String access;
 
     @Override

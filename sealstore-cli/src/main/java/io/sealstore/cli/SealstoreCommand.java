@@ -43,6 +43,7 @@ public final class SealstoreCommand implements IVersionProvider {
           LocalCommand.class,
           InitCommand.class,
           CredentialsCommand.class,
+          AccessCommand.class,
           ServerCommand.class,
           CreateCacheCommand.class,
           BootstrapCommand.class,

@@ -12,12 +12,14 @@ import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.api.ApiRoutes;
+import io.sealstore.http.api.DelegatingRoutes;
 import io.sealstore.http.api.DeletionBudget;
 import io.sealstore.http.monitoring.NodeRoutes;
 import io.sealstore.http.monitoring.StatusRoutes;
 import io.sealstore.http.server.HttpLimits;
 import io.sealstore.http.server.HttpListener;
 import io.sealstore.http.server.Route;
+import io.sealstore.http.server.SharedSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.Metrics;
@@ -35,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP interface of one node. It has threads of its own and is an ordinary client of the
- * cluster, so it shares no state with the node's roles and outlives their incarnations.
+ * cluster, so it shares only the cluster's settings with the node's roles and outlives their
+ * incarnations.
  */
 public final class HttpService implements AutoCloseable {
   /** More threads would saturate the gateway's own. */
@@ -63,6 +66,7 @@ public final class HttpService implements AutoCloseable {
   public HttpService(
       Supplier<ClientConfig> currentConfig,
       @Nullable Credentials credentials,
+      SharedSettings settings,
       NodeConfig node,
       Address address,
       HttpLimits limits)
@@ -75,7 +79,7 @@ public final class HttpService implements AutoCloseable {
     this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
     try {
       serverChannel =
-          new HttpListener(address, credentials, limits, metrics, this::createRoutes)
+          new HttpListener(address, credentials, settings, limits, metrics, this::createRoutes)
               .listen(eventLoops, requireNonNullElse(node.httpListenAddress(), address));
     } catch (IOException e) {
       close();
@@ -155,7 +159,9 @@ public final class HttpService implements AutoCloseable {
     long logId = logIds.size() == 1 ? logIds.getFirst() : LogIds.NONE;
     var connection =
         ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id(), logId);
-    clientsByEventLoop.put(eventLoop, connection.createClient());
+    if (addresses.delegator() == null || !clientsByEventLoop.containsKey(eventLoop)) {
+      clientsByEventLoop.put(eventLoop, connection.createClient());
+    }
     return connection;
   }
 
@@ -171,8 +177,11 @@ public final class HttpService implements AutoCloseable {
     routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
       routes.addAll(
-          ApiRoutes.createRoutes(
-              () -> openConnection(eventLoop, config, addresses), eventLoop, deletions));
+          DelegatingRoutes.createRoutes(delegator ->
+              ApiRoutes.createRoutes(
+                  () -> openConnection(eventLoop, config, addresses.withDelegator(delegator)),
+                  eventLoop,
+                  deletions)));
     }
     return routes;
   }

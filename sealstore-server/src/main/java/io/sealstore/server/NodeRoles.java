@@ -15,6 +15,7 @@ import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.AdminMessage.TraceReply;
 import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.server.access.SettingsService;
 import io.sealstore.server.identity.LogGuard;
 import io.sealstore.server.recovery.RequestGate;
 import io.sealstore.server.recovery.WitnessService;
@@ -90,6 +91,7 @@ public final class NodeRoles {
     guard.setGatewayBarrier(gateway.getBarrier());
     var _ = new RequestGate(context, new WitnessService(context, gateway.getBarrier()));
     gateway.addDuplicateFilter();
+    SettingsService.addHandler(context, gateway.getRouter());
     return gateway;
   }
 

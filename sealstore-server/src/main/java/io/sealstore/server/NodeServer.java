@@ -12,6 +12,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.HttpService;
 import io.sealstore.http.server.HttpLimits;
+import io.sealstore.http.server.SharedSettings;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
@@ -21,6 +22,7 @@ import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.RestartRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.server.access.AccessGuard;
 import io.sealstore.server.disk.FileDisk;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
@@ -81,6 +83,7 @@ public final class NodeServer {
   private final PauseTracer pauseTracer = new PauseTracer();
   private final HttpLimits httpLimits =
       HttpLimits.ofResources(Runtime.getRuntime().maxMemory(), MAX_DESCRIPTOR_COUNT / 4);
+  private final SharedSettings httpSettings = new SharedSettings();
   private final ConfigReloader reloader;
   private final CountDownLatch stopRequest = new CountDownLatch(1);
   private volatile Runnable gracefulStopTask = () -> {};
@@ -308,7 +311,8 @@ public final class NodeServer {
     Address address = node.httpAddress();
     return address == null
         ? null
-        : new HttpService(reloader::getConfig, addresses.credentials(), node, address, httpLimits);
+        : new HttpService(
+            reloader::getConfig, addresses.credentials(), httpSettings, node, address, httpLimits);
   }
 
   /** Returns whether file descriptors are reserved for a warm-up, which may run only then. */
@@ -347,6 +351,7 @@ public final class NodeServer {
     var context = NodeContext.create(environment, reloader.getCluster().toTopology());
     reloader.attachTo(host, context);
     roleStarter.accept(context, disk);
+    AccessGuard.attachTo(host, context, httpSettings::setSettings);
     environment.addMessageHandler(
         RestartRequest.class,
         (sender, request) -> {

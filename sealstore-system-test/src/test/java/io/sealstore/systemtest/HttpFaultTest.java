@@ -9,6 +9,7 @@ import io.sealstore.client.config.Address;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.HttpService;
 import io.sealstore.http.server.HttpLimits;
+import io.sealstore.http.server.SharedSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
@@ -173,7 +174,13 @@ class HttpFaultTest {
     var limits = HttpLimits.ofResources(128 << 20, /* descriptorCount= */ 16);
 
     try (var _ =
-        new HttpService(config::get, /* credentials= */ null, stoppedNode, httpAddress, limits)) {
+        new HttpService(
+            config::get,
+            /* credentials= */ null,
+            new SharedSettings(),
+            stoppedNode,
+            httpAddress,
+            limits)) {
       config.set(addNode(current, stoppedNode, /* removedId= */ null));
 
       new HttpEndpoint("http://" + httpAddress)
@@ -204,7 +211,13 @@ class HttpFaultTest {
     var limits = HttpLimits.ofResources(128 << 20, /* descriptorCount= */ 16);
 
     try (var _ =
-        new HttpService(() -> config, /* credentials= */ null, node, httpAddress, limits)) {
+        new HttpService(
+            () -> config,
+            /* credentials= */ null,
+            new SharedSettings(),
+            node,
+            httpAddress,
+            limits)) {
       var endpoint = new HttpEndpoint("http://" + httpAddress);
       // The status page replaces the addresses that the probes use.
       endpoint.getPath("/status.json").parseJson(200);

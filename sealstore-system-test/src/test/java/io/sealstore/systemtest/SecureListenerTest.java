@@ -12,8 +12,10 @@ import io.sealstore.http.server.HttpLimits;
 import io.sealstore.http.server.HttpListener;
 import io.sealstore.http.server.Response;
 import io.sealstore.http.server.Route;
+import io.sealstore.http.server.SharedSettings;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.EventLoops;
+import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -59,7 +61,9 @@ class SecureListenerTest {
     var address = new Address(HOST.getHostAddress(), port);
     var limits = new HttpLimits(1 << 20, 1 << 20, MAX_CONNECTION_COUNT, Duration.ofMinutes(2));
     List<Route> routes = List.of(Route.ofGet("/", _ -> completedFuture(Response.ofJson(200, ""))));
-    new HttpListener(address, credentials, limits, new Metrics(), _ -> routes)
+    var settings = new SharedSettings();
+    settings.setSettings(ClusterSettings.EMPTY);
+    new HttpListener(address, credentials, settings, limits, new Metrics(), _ -> routes)
         .listen(eventLoops, address);
   }
 

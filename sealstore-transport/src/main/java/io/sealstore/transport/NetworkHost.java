@@ -12,6 +12,8 @@ import io.sealstore.protocol.runtime.Scheduler;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.MessageGuard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +54,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final IoThreads ioThreads;
   final @Nullable TrustMonitor trustMonitor;
   HostResolver resolver = HostResolver.SYSTEM;
+  MessageGuard guard = MessageGuard.BY_CERTIFICATE;
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;
@@ -124,6 +128,25 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    */
   public CompletableFuture<@Nullable Void> getTermination() {
     return termination;
+  }
+
+  public boolean usesTls() {
+    return cluster.credentials() != null;
+  }
+
+  /** Replaces {@link MessageGuard#BY_CERTIFICATE}. */
+  public void setGuard(MessageGuard newGuard) {
+    guard = newGuard;
+  }
+
+  /** Closes the accepted connections whose identity is selected. */
+  public void disconnectIdentities(Predicate<Identity> isSelected) {
+    for (InboundPeer peer : inboundPeers.listPeers()) {
+      Identity identity = peer.getIdentity();
+      if (identity != null && isSelected.test(identity)) {
+        peer.disconnect();
+      }
+    }
   }
 
   /** For a node that is not a gateway, before it listens. */
@@ -244,6 +267,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   @Nullable Credentials getCredentials() {
     return cluster.credentials();
+  }
+
+  @Nullable Identity getDelegator() {
+    return cluster.delegator();
   }
 
   @Nullable InetSocketAddress findAddress(String nodeId) {

@@ -13,13 +13,14 @@ import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.LayoutMessage.Delegation;
 import io.sealstore.protocol.message.LayoutMessage.LogAnnouncement;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.security.Access;
-import io.sealstore.transport.security.AccessPolicy;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.MessageGuard;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,8 @@ abstract class SocketPeer implements Peer {
   /** A copy of the identity's, which saves a cache miss per message. */
   private @Nullable Access access;
 
+  private boolean hasSentMessage;
+
   // The log ids that the two ends have last announced on this connection.
   private long localLogId = LogIds.NONE;
   private long remoteLogId = LogIds.NONE;
@@ -105,6 +108,11 @@ abstract class SocketPeer implements Peer {
           socket == null
               ? Sockets.ALLOCATOR.directBuffer(nextBufferBytes)
               : LoopBuffers.getInstance().allocateBuffer(nextBufferBytes);
+      Identity delegator = hasSentMessage ? null : host.getDelegator();
+      hasSentMessage = true;
+      if (delegator != null) {
+        addMessage(new Delegation(delegator.name(), delegator.access().toString()), version);
+      }
     }
     if (localLogId != host.getEnvironment().getLogId()) {
       localLogId = host.getEnvironment().getLogId();
@@ -212,16 +220,25 @@ abstract class SocketPeer implements Peer {
     return version;
   }
 
+  final @Nullable Identity getIdentity() {
+    return identity;
+  }
+
   /** Every message from the network, request or reply, is authorized here. */
   final void receiveMessage(Message message) {
     if (message instanceof LogAnnouncement announcement) {
       remoteLogId = announcement.logId();
-    } else if (host.getCredentials() == null
-        || (access != null && AccessPolicy.isAllowed(access, message.getClass()))) {
-      host.deliverMessage(this, remoteLogId, message);
-      host.batcher.flushIfBatchIsFull();
+    } else if (message instanceof Delegation delegation && access == Access.NODE) {
+      access = Access.parseAccess(delegation.access());
+      identity = new Identity(delegation.identityName(), access);
     } else {
-      denyMessage(message);
+      Refusal refusal = access == Access.NODE ? null : checkMessage(message);
+      if (refusal == null) {
+        host.deliverMessage(this, remoteLogId, message);
+        host.batcher.flushIfBatchIsFull();
+      } else {
+        refuseMessage(message, refusal);
+      }
     }
   }
 
@@ -271,6 +288,7 @@ abstract class SocketPeer implements Peer {
     Channel closedChannel = channel;
     channel = null;
     isConnected = false;
+    hasSentMessage = false;
     localLogId = LogIds.NONE;
     remoteLogId = LogIds.NONE;
     if (output != null) {
@@ -338,16 +356,19 @@ abstract class SocketPeer implements Peer {
         : 0;
   }
 
-  private void denyMessage(Message message) {
-    host.counters.deniedMessages.increment();
-    String detail =
-        "permission denied: %s needs access=%s, but the sender has %s"
-            .formatted(
-                message.getClass().getSimpleName(),
-                AccessPolicy.getRequiredAccess(message.getClass()),
-                identity);
+  private @Nullable Refusal checkMessage(Message message) {
+    return identity == null && host.getCredentials() != null
+        ? MessageGuard.toDenial("permission denied: the sender has no identity")
+        : host.guard.checkMessage(this, identity, message);
+  }
+
+  private void refuseMessage(Message message, Refusal refusal) {
+    if (refusal.reason() == Refusal.Reason.PERMISSION_DENIED) {
+      host.counters.deniedMessages.increment();
+    }
+    String detail = refusal.detail();
     if (message instanceof ClientMessage request) {
-      send(new Refusal(request.requestId(), Refusal.Reason.PERMISSION_DENIED, detail));
+      send(new Refusal(request.requestId(), refusal.reason(), detail));
     } else if (message instanceof AdminMessage request) {
       send(new AdminFailure(request.requestId(), detail));
     } else {

@@ -9,6 +9,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Sample;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.AdminClient;
+import io.sealstore.transport.security.Access;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +59,8 @@ public final class NodeRoutes {
                         MetricsReply.class,
                         Duration.ofNanos(Timing.LOSS_TIMEOUT_NANOS))
                     .thenApplyAsync(formatter, httpThread))
-        .withKind(Route.Kind.PROBE);
+        .withKind(Route.Kind.PROBE)
+        .withAccess(Access.MONITOR);
   }
 
   private Response formatMetrics(MetricsReply reply) {

@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.transport.AdminClient;
+import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -67,8 +68,10 @@ public final class StatusRoutes {
         Route.ofResource("/", getClass(), "status.html", "text/html; charset=utf-8"),
         Route.ofResource("/status.js", getClass(), "status.js", "text/javascript; charset=utf-8"),
         Route.ofResource("/status.css", getClass(), "status.css", "text/css; charset=utf-8"),
-        Route.ofGet("/status.json", new CachedDocument(OVERVIEW_MAX_AGE, this::fetchOverview)),
-        Route.ofGet("/hot-keys.json", new CachedDocument(HOT_KEYS_MAX_AGE, this::fetchHotKeys)));
+        Route.ofGet("/status.json", new CachedDocument(OVERVIEW_MAX_AGE, this::fetchOverview))
+            .withAccess(Access.MONITOR),
+        Route.ofGet("/hot-keys.json", new CachedDocument(HOT_KEYS_MAX_AGE, this::fetchHotKeys))
+            .withKind(Route.Kind.ALL_TABLES));
   }
 
   private CompletableFuture<Overview> fetchOverview() {

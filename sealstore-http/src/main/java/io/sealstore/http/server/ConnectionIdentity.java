@@ -8,14 +8,23 @@ import io.sealstore.transport.Sockets;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.IdentityRule;
 import io.sealstore.transport.security.PeerTrust;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Authenticates one connection by its client certificate, if the cluster uses TLS. */
+/**
+ * Authenticates one connection by its client certificate, if the cluster uses TLS, and checks its
+ * access to routes. The gateway checks its access to tables.
+ */
 final class ConnectionIdentity {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionIdentity.class);
+
+  private final HttpListener listener;
   private final @Nullable Credentials credentials;
   private final Channel channel;
   private @Nullable Identity identity;
@@ -23,9 +32,16 @@ final class ConnectionIdentity {
   private boolean isUntrusted;
   private long trustCheckNanos;
 
+  /** The rule under which the current request has started, if that is a stream. */
+  private @Nullable IdentityRule streamRule;
+
   /** Adds the TLS handler to {@code channel}, whose pipeline must be empty. */
   ConnectionIdentity(
-      Channel channel, @Nullable Credentials credentials, PendingHandshakes handshakes) {
+      HttpListener listener,
+      Channel channel,
+      @Nullable Credentials credentials,
+      PendingHandshakes handshakes) {
+    this.listener = listener;
     this.channel = channel;
     this.credentials = credentials;
     if (credentials != null) {
@@ -34,6 +50,7 @@ final class ConnectionIdentity {
           channel, () -> channel.eventLoop().execute(() -> Sockets.abortChannel(channel)));
       handler.handshakeFuture().addListener(_ -> handshakes.removeChannel(channel));
       channel.pipeline().addLast(handler);
+      listener.settings.addListener(channel, this::applySettings);
     }
   }
 
@@ -42,8 +59,8 @@ final class ConnectionIdentity {
     return isUntrusted;
   }
 
-  /** Throws unless the client has {@code required} access with a certificate that is valid now. */
-  void checkAccess(Access required) {
+  /** Throws unless the client may use {@code route} with a certificate that is valid now. */
+  void checkAccess(Route route) {
     if (credentials == null) {
       return;
     }
@@ -52,10 +69,74 @@ final class ConnectionIdentity {
       identity = verifyIdentity(credentials);
       trustCheckNanos = System.nanoTime();
     }
-    if (!identity.access().includes(required)) {
-      throw new HttpFailure(
-          ErrorCode.PERMISSION_DENIED, identity + " lacks the required access=" + required);
+    boolean isKnown = listener.settings.isKnown();
+    IdentityRule rule = listener.settings.getRule(identity);
+    if (rule.isRevoked()) {
+      isUntrusted = true;
+      throw createDenial(identity, route, "identity=" + identity.name() + " is revoked");
     }
+    if (!identity.access().includes(route.access())) {
+      throw createDenial(
+          identity, route, identity + " lacks the required access=" + route.access());
+    }
+    boolean needsAllTables = route.kind() == Route.Kind.ALL_TABLES;
+    if (needsAllTables
+        ? !rule.canReadAllTables()
+        : !rule.getHighestAccess().includes(route.access())) {
+      throw createDenial(
+          identity,
+          route,
+          "identity=%s lacks access=%s to %s"
+              .formatted(
+                  identity.name(), route.access(), needsAllTables ? "table=*" : "any table"));
+    }
+    if (!isKnown && route.access() != Access.MONITOR) {
+      throw new HttpFailure(ErrorCode.UNAVAILABLE, "the node does not know the grants yet");
+    }
+    if (route.kind() == Route.Kind.STREAM && streamRule == null) {
+      streamRule = rule;
+    }
+  }
+
+  /** Returns the client if the gateway must know it, because the settings limit it. */
+  @Nullable Identity findDelegator() {
+    return identity == null
+            || (listener.settings.isKnown()
+                && listener.settings.getRule(identity).equals(IdentityRule.UNLIMITED))
+        ? null
+        : identity;
+  }
+
+  /** A stream may not be delegated, so its client must resume it under a changed rule. */
+  private void applySettings() {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    if (handler == null || !handler.handshakeFuture().isSuccess()) {
+      return;
+    }
+    try {
+      IdentityRule rule =
+          listener.settings.getRule(
+              identity != null ? identity : Identity.fromSession(handler.engine().getSession()));
+      if (rule.isRevoked() || (streamRule != null && !streamRule.equals(rule))) {
+        Sockets.abortChannel(channel);
+      }
+    } catch (SSLPeerUnverifiedException _) {
+      Sockets.abortChannel(channel);
+    }
+  }
+
+  private HttpFailure createDenial(Identity client, Route route, String detail) {
+    long suppressedCount = listener.admitDenialMessage(client);
+    if (suppressedCount >= 0) {
+      LOG.warn(
+          "Denied identity={} request={} connection={} suppressedCount={}: {}",
+          client.name(),
+          route.path(),
+          channel.remoteAddress(),
+          suppressedCount,
+          detail);
+    }
+    return new HttpFailure(ErrorCode.PERMISSION_DENIED, detail);
   }
 
   private Identity verifyIdentity(Credentials credentials) {

@@ -149,7 +149,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         reader.appendContent(content.content());
         if (content instanceof LastHttpContent) {
           enterState(State.HANDLING);
-          awaitResponse(requireNonNull(route).handler().apply(reader.createRequest()));
+          awaitResponse(
+              requireNonNull(route)
+                  .handler()
+                  .apply(reader.createRequest(identity.findDelegator())));
         }
       }
     } catch (RuntimeException e) {
@@ -171,7 +174,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       var uri = new QueryStringDecoder(head.uri(), ISO_8859_1);
       route = router.findRoute(head, uri.rawPath());
-      identity.checkAccess(route.access());
+      identity.checkAccess(route);
       newReader = new RequestReader(listener, head, uri);
     } catch (RuntimeException e) {
       // Otherwise the senders of refused requests could occupy the connections of the probes.
@@ -317,7 +320,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (failure == null && nextPart != null && !isHeadRequest) {
       enterState(State.HANDLING);
       try {
-        identity.checkAccess(requireNonNull(route).access());
+        identity.checkAccess(requireNonNull(route));
         awaitResponse(nextPart.get());
       } catch (RuntimeException e) {
         sendFailure(e);

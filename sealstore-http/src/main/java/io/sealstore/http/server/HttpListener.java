@@ -5,13 +5,16 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.sealstore.client.config.Address;
+import io.sealstore.protocol.runtime.LogRateLimiter;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.PendingHandshakes;
 import io.sealstore.transport.Sockets;
 import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  * of its own; the limits and the metrics cover all of them.
  */
 public final class HttpListener {
+  private static final int MAX_DENIALS_PER_SECOND = 10;
+
   final HttpLimits limits;
+  final SharedSettings settings;
   final BufferBudget budget;
   final StreamBudget streams;
   final LongAdder requestCount;
@@ -37,6 +43,7 @@ public final class HttpListener {
   private final @Nullable Credentials credentials;
   private final Function<EventLoop, List<Route>> routeFactory;
   private final Map<EventLoop, Router> routersByEventLoop = new ConcurrentHashMap<>();
+  private final Map<String, LogRateLimiter> denialLimitersByName = new HashMap<>();
   private final PendingHandshakes handshakes = new PendingHandshakes();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger clientCount = new AtomicInteger();
@@ -48,11 +55,13 @@ public final class HttpListener {
   public HttpListener(
       Address address,
       @Nullable Credentials credentials,
+      SharedSettings settings,
       HttpLimits limits,
       Metrics metrics,
       Function<EventLoop, List<Route>> routeFactory) {
     this.address = address;
     this.credentials = credentials;
+    this.settings = settings;
     this.limits = limits;
     this.routeFactory = routeFactory;
     budget = new BufferBudget(limits.maxBufferedBytes(), metrics);
@@ -95,6 +104,13 @@ public final class HttpListener {
         : limits.getMaxIdleTime();
   }
 
+  /** See {@link LogRateLimiter#admitMessage}. */
+  synchronized long admitDenialMessage(Identity identity) {
+    return denialLimitersByName
+        .computeIfAbsent(identity.name(), _ -> new LogRateLimiter(MAX_DENIALS_PER_SECOND))
+        .admitMessage(System.nanoTime());
+  }
+
   private static LongAdder addCounter(Metrics metrics, String name, String description) {
     var counter = new LongAdder();
     metrics.setGauge(name + "_total", description, counter::sum);
@@ -115,7 +131,7 @@ public final class HttpListener {
       // The kernel buffers small writes, so they succeed although the client's host is dead.
       socket.config().setTcpUserTimeout(Math.toIntExact(limits.timeout().toMillis()));
     }
-    var identity = new ConnectionIdentity(channel, credentials, handshakes);
+    var identity = new ConnectionIdentity(this, channel, credentials, handshakes);
     new HttpConnection(this, router, channel, identity).addHandlers();
   }
 

@@ -5,14 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.sealstore.transport.security.Identity;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** A complete request. {@code uri} decodes each byte, escaped or not, as one character. */
-public record Request(QueryStringDecoder uri, HttpHeaders headers, ByteBuffer body) {
+/**
+ * A complete request.
+ *
+ * @param uri decodes each byte, escaped or not, as one character
+ * @param delegator the client, if the gateway must apply the settings to it
+ */
+public record Request(
+    QueryStringDecoder uri, HttpHeaders headers, ByteBuffer body, @Nullable Identity delegator) {
   /** Returns all values of the query parameter {@code name}, which must be UTF-8. */
   public List<String> getParameter(String name) {
     return uri.parameters().getOrDefault(name, List.of()).stream()

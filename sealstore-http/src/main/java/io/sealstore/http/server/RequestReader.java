@@ -5,8 +5,10 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.sealstore.transport.security.Identity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the body of one request, within the listener's limits. */
 final class RequestReader {
@@ -42,8 +44,8 @@ final class RequestReader {
     sizeBytes = newSizeBytes;
   }
 
-  Request createRequest() {
-    return new Request(uri, headers, ByteBuffer.wrap(body, 0, sizeBytes));
+  Request createRequest(@Nullable Identity delegator) {
+    return new Request(uri, headers, ByteBuffer.wrap(body, 0, sizeBytes), delegator);
   }
 
   void releaseBody() {

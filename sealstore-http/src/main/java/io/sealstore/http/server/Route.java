@@ -28,6 +28,8 @@ public record Route(
   /** Each kind has limits of its own, so that it cannot lock out another. */
   public enum Kind {
     REQUEST,
+    /** A request whose response can have keys of any table. */
+    ALL_TABLES,
     /** Its response continues until the connection closes. */
     STREAM,
     /** Monitors the node, so it is served when the other kinds have reached their limits. */
@@ -41,6 +43,14 @@ public record Route(
 
   public Route withKind(Kind newKind) {
     return new Route(method, path, access, newKind, handler);
+  }
+
+  public Route withAccess(Access newAccess) {
+    return new Route(method, path, newAccess, kind, handler);
+  }
+
+  public Route withHandler(Function<Request, CompletionStage<Response>> newHandler) {
+    return new Route(method, path, access, kind, newHandler);
   }
 
   public static Route ofGet(String path, Function<Request, CompletionStage<Response>> handler) {
@@ -67,7 +77,7 @@ public record Route(
   public static Route ofResource(String path, Class<?> owner, String name, String contentType) {
     try (InputStream input = requireNonNull(owner.getResourceAsStream(name), name)) {
       var response = new Response(200, contentType, input.readAllBytes(), null);
-      return ofGet(path, _ -> completedFuture(response));
+      return ofGet(path, _ -> completedFuture(response)).withAccess(Access.MONITOR);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -40,7 +40,11 @@ class ChangeStreamTest {
   @CsvSource({"/v1/changes, 0", "/v1/changes, 2", "/v1/changes?after=0, 0"})
   void failsInClusterThatWasCreatedAnew(String uri, int formerPageCount) {
     var request =
-        new Request(new QueryStringDecoder(uri), new DefaultHttpHeaders(), ByteBuffer.allocate(0));
+        new Request(
+            new QueryStringDecoder(uri),
+            new DefaultHttpHeaders(),
+            ByteBuffer.allocate(0),
+            /* delegator= */ null);
     var stream = new ChangeStream(client, new ChangePages(), Runnable::run, request);
     Response part = stream.startStream().toCompletableFuture().join();
     for (int index = 0; index < formerPageCount; index++) {

@@ -444,7 +444,13 @@ class HttpListenerTest {
     // Loading the JSON classes can take longer than SHORT_TIMEOUT.
     var _ = Response.ofJson(200, new Echo(""));
     var limits = new HttpLimits(MAX_BODY_BYTES, MAX_BODY_BYTES, maxConnectionCount, timeout);
-    new HttpListener(new Address("127.0.0.1", port), null, limits, metrics, _ -> routes)
+    new HttpListener(
+            new Address("127.0.0.1", port),
+            null,
+            new SharedSettings(),
+            limits,
+            metrics,
+            _ -> routes)
         .listen(eventLoops.next(), new Address("127.0.0.1", port));
   }
 

@@ -78,6 +78,13 @@ public sealed interface LayoutMessage extends Message {
   record LogAnnouncement(long logId) implements LayoutMessage {}
 
   /**
+   * From here on, this connection of a node has only the permissions of a client that the node has
+   * authenticated. The transport adds it to a connection, and does not deliver it.
+   */
+  @WireId(65)
+  record Delegation(String identityName, String access) implements LayoutMessage {}
+
+  /**
    * Shows the sender's log id to a node whose {@link Heartbeat} had another or none. A gateway that
    * works also sends it to a client of another log. {@code isNamed} is whether its layout names its
    * incarnation, so that its log has run since it started.

@@ -104,6 +104,19 @@ public sealed interface ReaderMessage extends Message {
   @WireId(49)
   record PurgeRequest(long requestId, long snapshot, List<Key> keys) implements ReaderMessage {}
 
+  /** From any node to a gateway, which reads the cluster's settings after a barrier. */
+  @WireId(66)
+  record SettingsRequest(long requestId, long knownVersion) implements ReaderMessage {}
+
+  /**
+   * The record's {@code value} is omitted if its {@code version} is the known one.
+   *
+   * @param isRestoring whether a restore has yet to bring the settings
+   */
+  @WireId(67)
+  record SettingsReply(long requestId, boolean isRestoring, long version, byte[] value)
+      implements ReaderMessage {}
+
   /** From a gateway to the sequencer. */
   @WireId(60)
   record RelayedReserve(ClientMessage.ReserveRequest request) implements ReaderMessage {}

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * accessor does.
  */
 public final class TransactionRecord {
+  /** A test of the table or the partition key of the encoded key at {@code keyOffset}. */
+  @FunctionalInterface
+  public interface PartitionPredicate {
+    boolean test(byte[] bytes, int keyOffset);
+  }
+
   /** The most keys of one purge. */
   public static final int MAX_PURGE_KEY_COUNT = Limits.MAX_RECORD_KEYS;
 
@@ -165,6 +171,23 @@ public final class TransactionRecord {
     List<Mutation> decoded = new ArrayList<>(writes.count);
     var unused = new RecordDecoder(encoded, decoded);
     return decoded;
+  }
+
+  /** Tests the partitions of the mutations and the counters, without decoding them. */
+  public boolean hasWriteInto(PartitionPredicate predicate) {
+    for (int offset = conflictBytes; offset < encoded.length; ) {
+      int prefixOffset = offset + Entries.FRAGMENT_PREFIX_BYTES;
+      if (predicate.test(encoded, prefixOffset)) {
+        return true;
+      }
+      offset = prefixOffset + Bytes.getInt(encoded, offset + Short.BYTES);
+    }
+    for (int index = 0; index < counterUpdates().size(); index++) {
+      if (predicate.test(counterUpdates().get(index).key().getEncoded(), 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasReads() {

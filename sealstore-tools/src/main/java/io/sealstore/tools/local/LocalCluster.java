@@ -390,7 +390,8 @@ public final class LocalCluster {
   /** Deleting an absent record takes the whole commit path and leaves nothing behind. */
   void commitProbeTransaction() {
     Key key = Key.ofSystemTable("probe", UUID.randomUUID().toString().getBytes(UTF_8), new byte[0]);
-    try (var client = SealstoreClient.connect(ClientConfig.load(clusterFile))) {
+    ClientConfig config = ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString());
+    try (var client = SealstoreClient.connect(config)) {
       client.runTransaction(transaction -> {
         var _ = transaction.get(key);
         transaction.delete(key);

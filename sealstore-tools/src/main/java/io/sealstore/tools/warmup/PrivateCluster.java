@@ -24,6 +24,7 @@ import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.server.access.AccessGuard;
 import io.sealstore.server.disk.FileDisk;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
@@ -114,6 +115,7 @@ final class PrivateCluster implements AutoCloseable {
       host.execute(() -> {
         var context = NodeContext.create(host.getEnvironment(), config.toTopology());
         NodeRoles.start(context, disk, settings);
+        AccessGuard.attachTo(host, context, _ -> {});
       });
     }
   }

@@ -85,6 +85,10 @@ public final class Gateway {
     environment.addFlushHandler(FlushStage.AVAILABILITY, this::updateAvailability);
   }
 
+  public ReadRouter getRouter() {
+    return router;
+  }
+
   public ReadBarrier getBarrier() {
     return barrier;
   }

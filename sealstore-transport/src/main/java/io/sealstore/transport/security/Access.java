@@ -5,7 +5,9 @@ import java.util.Locale;
 
 /** What an identity may do. Each level includes those before it. */
 public enum Access {
-  /** Reads records, metrics and status. */
+  /** Reads metrics and status. */
+  MONITOR,
+  /** Also reads records. */
   READ_ONLY,
   /** Also commits and cancels transactions. */
   READ_WRITE,

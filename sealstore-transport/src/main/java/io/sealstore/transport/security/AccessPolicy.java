@@ -1,6 +1,7 @@
 package io.sealstore.transport.security;
 
 import static io.sealstore.transport.security.Access.ADMIN;
+import static io.sealstore.transport.security.Access.MONITOR;
 import static io.sealstore.transport.security.Access.READ_ONLY;
 import static io.sealstore.transport.security.Access.READ_WRITE;
 import static java.util.Map.entry;
@@ -9,11 +10,16 @@ import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.LogMessage;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Says who may send each message type. Only a node may send a type that is not listed. */
 public final class AccessPolicy {
   private static final Map<Class<?>, Access> REQUIRED_ACCESS =
       Map.ofEntries(
+          entry(AdminMessage.MetricsRequest.class, MONITOR),
+          entry(AdminMessage.TimeRequest.class, MONITOR),
+          entry(AdminMessage.TraceRequest.class, MONITOR),
+          entry(AdminMessage.StatusRequest.class, MONITOR),
           entry(ClientMessage.Ping.class, READ_ONLY),
           entry(ClientMessage.Backlog.class, READ_ONLY),
           entry(ClientMessage.ReadRequest.class, READ_ONLY),
@@ -21,10 +27,6 @@ public final class AccessPolicy {
           entry(ClientMessage.TableScanRequest.class, READ_ONLY),
           entry(ClientMessage.ValidateRequest.class, READ_ONLY),
           entry(ClientMessage.ChangeRequest.class, READ_ONLY),
-          entry(AdminMessage.MetricsRequest.class, READ_ONLY),
-          entry(AdminMessage.TimeRequest.class, READ_ONLY),
-          entry(AdminMessage.TraceRequest.class, READ_ONLY),
-          entry(AdminMessage.StatusRequest.class, READ_ONLY),
           entry(AdminMessage.WitnessRequest.class, READ_ONLY),
           entry(AdminMessage.HotKeysRequest.class, READ_ONLY),
           entry(AdminMessage.KeyLookupRequest.class, READ_ONLY),
@@ -61,6 +63,14 @@ public final class AccessPolicy {
 
   public static boolean isAllowed(Access access, Class<?> messageType) {
     return access == Access.NODE || access.includes(getRequiredAccess(messageType));
+  }
+
+  /** Returns why {@code identity} may not send {@code messageType}, or null if it may. */
+  public static @Nullable String findDenial(Identity identity, Class<?> messageType) {
+    return isAllowed(identity.access(), messageType)
+        ? null
+        : "permission denied: %s needs access=%s, but the sender has %s"
+            .formatted(messageType.getSimpleName(), getRequiredAccess(messageType), identity);
   }
 
   public static Access getRequiredAccess(Class<?> messageType) {

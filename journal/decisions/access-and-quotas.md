@@ -1,0 +1,39 @@
+# Table permissions, quotas and slow requests
+
+In a trial of 0.3.0, a marketing identity deleted a payment, and the certificate of Prometheus read an e-mail address. No log named either identity.
+Revoking one key meant replacing the authority on every machine.
+
+## Where the settings live
+
+| Option | Result |
+|---|---|
+| The layout | Every node has it, also in an outage. But each change is a new epoch, and backups lack it. Not built. |
+| A new kind of entry | Replay, checkpoints and backups would each need a change of format. Not built. |
+| One record in a reserved table | Chosen. Transactions order concurrent changes, and checkpoints and backups needed no change. |
+
+Every node polls a gateway, which reads the record after a barrier. The first plan had only gateways poll. That left a revoked administrator able to read the whole log from
+the storage nodes, and any client able to look keys up at a reader.
+
+A lease, after which a node forgets the grants, was rejected: it would stop all stale reads in an outage, and all shards with the one that holds the record.
+A gateway fails closed only from its start to its first reply, and during a restore, which replaces the record.
+
+## Where they are checked
+
+`AccessGuard` sees each message of a client in the transport, before any role. A request type without a case in `TableGrants` is denied to an identity with grants.
+A commit is checked on its encoded fragments, so only a write that no table grant covers is decoded.
+
+The HTTP service is a client with the node's identity. Checking its 15 routes separately would have repeated the rules, and missed the internal reads of its handlers.
+Instead, an identity with a rule gets a connection of its own, whose first message, `Delegation`, lowers it to that identity. Other identities still share one connection, so a fleet
+with a certificate per server costs the gateway nothing more.
+
+## Idempotency keys
+
+All keys share one namespace, and their records hold stored results. An identity that could delete another's key could make a payment apply twice.
+
+| Option | Result |
+|---|---|
+| A namespace per identity | A first grant would hide the identity's existing keys, and its repeats would apply again. |
+| The owner in the record | A blind write or delete would need a read first, and the record would outgrow its block of 72 bytes. |
+| The key's name must match a grant | Chosen. It needs no state, and a program with other names fails with a message that gives the remedy. |
+
+Read sets hold only hashes, so they cannot be checked. They reveal no value, and the manual states the limit.

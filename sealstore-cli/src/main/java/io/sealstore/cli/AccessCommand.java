@@ -1,0 +1,113 @@
+package io.sealstore.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import io.sealstore.tools.security.SettingsAdmin;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.IdentityRule;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code sealstore access}. */
+@Command(
+    name = "access",
+    description = "Limit identities to tables, and revoke them.",
+    subcommands = {
+      AccessCommand.Grant.class,
+      AccessCommand.Revoke.class,
+      AccessCommand.ListRules.class
+    })
+final class AccessCommand {
+  private AccessCommand() {}
+
+  /** The component names are the JSON keys. */
+  record GrantRow(String table, String access) {}
+
+  record IdentityRow(String name, boolean revoked, List<GrantRow> grants) {}
+
+  @Command(
+      name = "grant",
+      description = "Give an identity access to tables. Its first grant ends that to all others.")
+  static final class Grant extends SettingsCommand {
+    @Parameters(paramLabel = "NAME")
+    String name;
+
+    @Option(
+        names = "--table",
+        paramLabel = "PATTERN",
+        required = true,
+        description = "A table, or a prefix followed by *.")
+    String pattern;
+
+    @Option(
+        names = "--access",
+        paramLabel = "LEVEL",
+        required = true,
+        description = "monitor (no records), read-only or read-write; admin for * ends all limits.")
+    String access;
+
+    @Override
+    SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
+      Access level = Access.parseAccess(access);
+      return admin.updateRule(name, rule -> rule.addGrant(pattern, level));
+    }
+  }
+
+  @Command(name = "revoke", description = "Remove one grant, or end all access of an identity.")
+  static final class Revoke extends SettingsCommand {
+    @Parameters(paramLabel = "NAME")
+    String name;
+
+    @Option(names = "--table", paramLabel = "PATTERN", description = "The pattern of the grant.")
+    @Nullable String pattern;
+
+    @Override
+    SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
+      return admin.updateRule(
+          name, rule -> pattern == null ? rule.revokeAccess() : rule.removeGrant(pattern));
+    }
+  }
+
+  @Command(name = "list", description = "Print the identities that are limited or revoked.")
+  static final class ListRules implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin OutputOption output;
+
+    @Override
+    public Integer call() {
+      try (var admin = new SettingsAdmin(config.loadClientConfig(Access.ADMIN))) {
+        List<IdentityRow> rows =
+            admin.fetchSettings().rulesByName().entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(entry -> createRow(entry.getKey(), entry.getValue()))
+                .toList();
+        String text = rows.stream().map(AccessCommand::formatRow).collect(joining("\n"));
+        output.printResult(
+            Map.of("identities", rows), rows.isEmpty() ? "No identity is limited." : text);
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  private static IdentityRow createRow(String name, IdentityRule rule) {
+    List<GrantRow> grants =
+        rule.grants().entrySet().stream()
+            .map(grant -> new GrantRow(grant.getKey(), grant.getValue().toString()))
+            .toList();
+    return new IdentityRow(name, rule.isRevoked(), grants);
+  }
+
+  private static String formatRow(IdentityRow row) {
+    var text = new StringJoiner(", ").setEmptyValue(row.revoked() ? "revoked" : "no table");
+    row.grants().forEach(grant -> text.add(grant.table() + " " + grant.access()));
+    return "%-20s %s".formatted(row.name(), text);
+  }
+}

@@ -1,0 +1,32 @@
+package io.sealstore.cli;
+
+import io.sealstore.tools.security.SettingsAdmin;
+import io.sealstore.transport.security.Access;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+/** A command that changes the cluster's settings, and returns when the nodes apply the change. */
+abstract class SettingsCommand implements Callable<Integer> {
+  @Mixin ConfigOption config;
+  @Mixin OutputOption output;
+
+  abstract SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException;
+
+  @Override
+  public final Integer call() throws InterruptedException {
+    try (var admin = new SettingsAdmin(config.loadClientConfig(Access.ADMIN))) {
+      SettingsAdmin.Change change = changeSettings(admin);
+      List<String> nodeIds = change.unconfirmedNodes();
+      output.printResult(
+          change,
+          nodeIds.isEmpty()
+              ? "Every node applies the change."
+              : "The change is stored. The nodes "
+                  + nodeIds
+                  + " apply it when they reach a gateway.");
+    }
+    return ExitCode.OK;
+  }
+}

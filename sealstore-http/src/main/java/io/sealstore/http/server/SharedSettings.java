@@ -1,0 +1,41 @@
+package io.sealstore.http.server;
+
+import io.netty.channel.Channel;
+import io.sealstore.transport.security.ClusterSettings;
+import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.IdentityRule;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the {@link ClusterSettings} from a node's event loop to its HTTP threads. */
+public final class SharedSettings {
+  private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
+  private volatile ClusterSettings settings = ClusterSettings.EMPTY;
+  private volatile boolean isKnown;
+
+  /** With null, the last settings stay, but count as outdated. */
+  public void setSettings(@Nullable ClusterSettings newSettings) {
+    if (newSettings != null) {
+      settings = newSettings;
+      listeners.forEach(Runnable::run);
+    }
+    isKnown = newSettings != null;
+  }
+
+  /** Call this before {@link #getRule}. */
+  boolean isKnown() {
+    return isKnown;
+  }
+
+  IdentityRule getRule(Identity identity) {
+    return settings.getRule(identity);
+  }
+
+  /** Runs {@code listener} on the event loop of {@code channel} after each change. */
+  void addListener(Channel channel, Runnable listener) {
+    Runnable task = () -> channel.eventLoop().execute(listener);
+    listeners.add(task);
+    channel.closeFuture().addListener(_ -> listeners.remove(task));
+  }
+}

@@ -1,0 +1,169 @@
+package io.sealstore.server.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sealstore.Key;
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
+import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Ping;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transport.NetworkHost;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.AccessPolicy;
+import io.sealstore.transport.security.ClusterSettings;
+import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.MessageGuard;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the {@link ClusterSettings} to every message of a client, before any role gets it. While
+ * it does not know them, it serves no records. Only an administrator may then restore the cluster,
+ * or replace invalid settings.
+ */
+public final class AccessGuard implements MessageGuard {
+  private static final byte[] SETTINGS_TABLE = ClusterSettings.KEY.getTable().getBytes(UTF_8);
+
+  /** Lets a revoked client that has reconnected receive its denial. */
+  private static final long CLOSE_DELAY_NANOS = Timing.REFRESH_INTERVAL_NANOS;
+
+  private final NetworkHost host;
+  private final Environment environment;
+  private final Consumer<@Nullable ClusterSettings> listener;
+  private final SettingsPoller poller;
+  private final AuditLog auditLog;
+  private ClusterSettings settings = ClusterSettings.EMPTY;
+  private final Map<String, TableGrants> grantsByName = new HashMap<>();
+  private boolean knowsSettings;
+  private boolean isCloseScheduled;
+
+  private AccessGuard(
+      NetworkHost host, NodeContext context, Consumer<@Nullable ClusterSettings> listener) {
+    this.host = host;
+    this.environment = context.environment();
+    this.listener = listener;
+    this.poller = new SettingsPoller(context, this::applySettings);
+    this.auditLog = new AuditLog(environment);
+    environment.addShutdownHandler(() -> listener.accept(null));
+    if (host.usesTls()
+        && context.getTopology().getNode(environment.getSelf().nodeId()).hasRole(Role.GATEWAY)) {
+      environment
+          .getMetrics()
+          .setReadinessGauge("access", "The gateway knows the grants", () -> knowsSettings);
+    }
+  }
+
+  /** {@code listener} gets each change of the settings, and null when they become unknown. */
+  public static void attachTo(
+      NetworkHost host, NodeContext context, Consumer<@Nullable ClusterSettings> listener) {
+    host.setGuard(new AccessGuard(host, context, listener));
+  }
+
+  @Override
+  public @Nullable Refusal checkMessage(Peer sender, @Nullable Identity identity, Message message) {
+    if (identity == null) {
+      return null;
+    }
+    Access required = AccessPolicy.getRequiredAccess(message.getClass());
+    String denial = findDenial(sender, identity, message, required);
+    if (denial != null) {
+      auditLog.recordDenial(sender, identity, message, denial);
+      return MessageGuard.toDenial(denial);
+    }
+    if (required == Access.ADMIN) {
+      auditLog.recordAction(sender, identity, message);
+    } else if (!knowsSettings
+        && needsGrant(message, required)
+        && !(identity.access() == Access.ADMIN && poller.hasReply())) {
+      return refuseUnknownSettings(sender);
+    }
+    return null;
+  }
+
+  private @Nullable String findDenial(
+      Peer sender, Identity identity, Message message, Access required) {
+    if (settings.getRule(identity.name()).isRevoked()) {
+      scheduleClose();
+      return "permission denied: identity=" + identity.name() + " is revoked";
+    }
+    if (!identity.access().includes(required)) {
+      return AccessPolicy.findDenial(identity, message.getClass());
+    }
+    TableGrants grants = grantsByName.get(identity.name());
+    String missingGrant = grants == null ? null : grants.findMissingGrant(message, required);
+    if (missingGrant == null
+        && message instanceof CommitRequest commit
+        && commit.transaction().hasWriteInto(AccessGuard::isInSettingsTable)) {
+      if (identity.access() == Access.ADMIN) {
+        auditLog.recordSettingsWrite(sender, identity, commit.transaction(), settings);
+      } else {
+        missingGrant = "access=admin to change the settings";
+      }
+    }
+    return missingGrant == null
+        ? null
+        : "permission denied: identity=" + identity.name() + " lacks " + missingGrant;
+  }
+
+  private static boolean isInSettingsTable(byte[] bytes, int keyOffset) {
+    return Key.isInSystemTable(bytes, keyOffset) && Key.isInTable(bytes, keyOffset, SETTINGS_TABLE);
+  }
+
+  private static boolean needsGrant(Message message, Access required) {
+    return switch (message) {
+      case Ping _, Backlog _, UnreserveRequest _, WitnessRequest _ -> false;
+      default -> required != Access.MONITOR;
+    };
+  }
+
+  private Refusal refuseUnknownSettings(Peer sender) {
+    // The weights in the reply to a ping let the client leave a gateway that is cut off.
+    host.execute(() -> environment.deliverMessage(sender, new Ping(0)));
+    return new Refusal(
+        0,
+        Refusal.Reason.UNAVAILABLE,
+        "the node does not know the grants: " + poller.getUnknownCause());
+  }
+
+  private void applySettings(@Nullable ClusterSettings newSettings) {
+    knowsSettings = newSettings != null;
+    if (newSettings != null) {
+      settings = newSettings;
+      grantsByName.clear();
+      settings
+          .rulesByName()
+          .forEach((name, rule) -> {
+            if (rule.hasGrants()) {
+              grantsByName.put(name, new TableGrants(rule));
+            }
+          });
+      // An administrator's subscription to the log continues without further messages.
+      host.disconnectIdentities(identity ->
+          settings.getRule(identity).isRevoked()
+              || (identity.access() == Access.ADMIN && settings.getRule(identity).hasGrants()));
+    }
+    listener.accept(newSettings);
+  }
+
+  private void scheduleClose() {
+    if (!isCloseScheduled) {
+      isCloseScheduled = true;
+      environment.schedule(
+          CLOSE_DELAY_NANOS,
+          () -> {
+            isCloseScheduled = false;
+            host.disconnectIdentities(identity -> settings.getRule(identity).isRevoked());
+          });
+    }
+  }
+}

@@ -1,0 +1,320 @@
+package io.sealstore.systemtest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.Transaction;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.transport.security.ClusterSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Grants and revocation on a cluster of processes. */
+class AccessTest {
+  private static final Key PAYMENT = Key.of("payment", "p1");
+  private static final Key CLICK = Key.of("mkt-click", "c1");
+  private static final Key EVENT = Key.of("event", "e1");
+  private static final byte[] VALUE = "secret".getBytes(UTF_8);
+  private static final TransactionOptions DEFAULT = TransactionOptions.DEFAULT;
+  private static final String PAYMENT_JSON = "{'table':'payment','partitionKey':'p1'}";
+  private static final String CLICK_JSON = "{'table':'mkt-click','partitionKey':'c1'}";
+
+  @TempDir static Path directory;
+  private static SecureCluster secure;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    secure = SecureCluster.startCluster(directory);
+    secure.issueIdentity("marketing", "read-write");
+    secure.runCommand("access grant marketing --table=mkt-* --access=read-write").assertSuccess();
+    secure.runCommand("access grant marketing --table=event --access=read-only").assertSuccess();
+    try (SealstoreClient client = secure.connectClient("read-write")) {
+      client.runTransaction(
+          DEFAULT.withIdempotencyKey("payment/1"),
+          tx -> {
+            tx.put(PAYMENT, VALUE);
+            tx.put(EVENT, new byte[1]);
+            tx.setStoredResult(VALUE);
+            return true;
+          });
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    secure.close();
+  }
+
+  @Test
+  void servesGrantedTables() {
+    try (SealstoreClient client = secure.connectClient("marketing")) {
+      Position start = client.fetchLatestPosition();
+      TransactionOptions options = DEFAULT.withIdempotencyKey("mkt-1");
+      Function<Transaction, Boolean> function =
+          tx -> {
+            tx.put(CLICK, tx.get(EVENT).orElseThrow());
+            tx.addToCounter(CLICK, 1, 0);
+            return true;
+          };
+      assertThat(client.runTransaction(options, function).isDuplicate()).isFalse();
+      assertThat(client.runTransaction(options, function).isDuplicate()).isTrue();
+      var async = client.getAsyncClient();
+      assertThat(async.readChanges(DEFAULT, start, Set.of("mkt-click")).join().transactions())
+          .isNotEmpty();
+      assertThat(
+              client
+                  .runReadOnly(tx -> tx.scanCounters(ScanQuery.ofPartition(CLICK)))
+                  .value()
+                  .counters())
+          .hasSize(1);
+      assertThat(async.deleteIdempotencyKeys(DEFAULT, "mkt-").join()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void deniesEveryNativePathToOtherTables() throws Exception {
+    try (SealstoreClient client = secure.connectClient("marketing")) {
+      var async = client.getAsyncClient();
+      Position start = client.fetchLatestPosition();
+      ScanQuery partition = ScanQuery.ofPartition(PAYMENT);
+      List<Consumer<Transaction>> operations =
+          List.of(
+              tx -> tx.getAll(List.of(CLICK, PAYMENT)),
+              tx -> tx.get(Key.of("events", "e1")),
+              tx -> tx.get(Key.of("mkt", "-click")),
+              tx -> tx.get(ClusterSettings.KEY),
+              tx -> tx.scan(partition),
+              tx -> tx.getCounter(PAYMENT),
+              tx -> tx.scanCounters(partition),
+              tx -> tx.delete(PAYMENT),
+              tx -> tx.put(EVENT, VALUE),
+              tx -> tx.addToCounter(PAYMENT, 1, 0));
+      for (Consumer<Transaction> operation : operations) {
+        assertDenied(() -> runOperation(client, DEFAULT, operation));
+      }
+      for (Precondition condition :
+          List.of(Precondition.ofValue(PAYMENT, VALUE), Precondition.ofEmptyRange(partition))) {
+        assertDenied(() ->
+            async
+                .commitConditionally(DEFAULT, List.of(condition), tx -> tx.put(CLICK, VALUE))
+                .join());
+      }
+      TransactionOptions foreignKey = DEFAULT.withIdempotencyKey("payment/1");
+      assertDenied(() -> runOperation(client, foreignKey, _ -> {}));
+      assertDenied(() ->
+          async.commitConditionally(foreignKey, List.of(), tx -> tx.put(CLICK, VALUE)).join());
+      assertDenied(() -> async.deleteIdempotencyKey(DEFAULT, "payment/1").join());
+      assertDenied(() -> async.deleteIdempotencyKeys(DEFAULT, "mk").join());
+      assertDenied(() -> async.readChanges(DEFAULT, start, Set.of()).join());
+      assertDenied(() -> async.readChanges(DEFAULT, start, Set.of("event", "payment")).join());
+    }
+    secure.runCommand("hot-keys --identity=marketing").assertFailure("table=*");
+    secure
+        .runCommand("export payment --identity=marketing --to=" + directory.resolve("export"))
+        .assertFailure("identity=marketing lacks access=read-only to table=payment");
+    assertThat(secure.runCommand("get payment p1").assertSuccess()).isEqualTo("secret\n");
+    assertThat(secure.readLogs())
+        .contains("Denied identity=marketing request=ReadRequest")
+        .containsPattern("Accepted identity=admin .*added=.grant marketing mkt-\\* read-write");
+  }
+
+  @Test
+  void deniesEveryHttpPathToOtherTables() throws Exception {
+    assertThat(secure.postJson("marketing", "/v1/commit", "{'deletes':[" + CLICK_JSON + "]}"))
+        .contains("position");
+    String[][] requests = {
+      {"/v1/read", "{'keys':[" + PAYMENT_JSON + "]}"},
+      {"/v1/read", "{'counters':[" + PAYMENT_JSON + "]}"},
+      {"/v1/scan", PAYMENT_JSON},
+      {"/v1/scan-counters", PAYMENT_JSON},
+      {"/v1/scan-table", "{'table':'payment'}"},
+      {"/v1/delete-range", PAYMENT_JSON},
+      {"/v1/delete-idempotency-keys", "{'prefix':'p'}"},
+      {"/v1/commit", "{'deletes':[" + PAYMENT_JSON + "]}"},
+      {"/v1/commit", "{'deletes':[" + CLICK_JSON + "],'idempotencyKey':'payment/1'}"},
+      {
+        "/v1/commit",
+        "{'deletes':[" + CLICK_JSON + "],'conditions':[{'key':" + PAYMENT_JSON + ",'version':0}]}"
+      },
+      {"/v1/rollback", "{'idempotencyKey':'payment/1'}"},
+      {"/v1/reserve", "{'reservationId':1,'keys':[" + PAYMENT_JSON + "]}"},
+    };
+    for (String[] request : requests) {
+      assertThat(secure.postJson("marketing", request[0], request[1]))
+          .as("%s", List.of(request))
+          .contains("permission_denied", "identity=marketing");
+    }
+    for (String path : List.of("/v1/changes", "/v1/changes?table=payment", "/hot-keys.json")) {
+      assertThat(secure.getPath("marketing", "gateway-1", path)).contains("permission_denied");
+    }
+    assertThat(secure.postJson("read-only", "/v1/read", requests[0][1])).contains("secret");
+  }
+
+  @Test
+  void showsMonitorOnlyStatusAndMetrics() throws Exception {
+    secure.issueIdentity("prometheus", "monitor");
+
+    secure.runCommand("status --check --identity=prometheus").assertSuccess();
+    assertThat(secure.getPath("prometheus", "reader-1", "/metrics")).contains("sealstore_");
+    assertThat(secure.getPath("prometheus", "gateway-1", "/status.json")).contains("epoch");
+    secure.runCommand("get payment p1 --identity=prometheus").assertFailure("PERMISSION_DENIED");
+    secure.runCommand("hot-keys --identity=prometheus").assertFailure("permission denied");
+    assertThat(secure.getPath("prometheus", "reader-1", "/hot-keys.json"))
+        .contains("permission_denied");
+    assertThat(secure.postJson("prometheus", "/v1/read", "{'keys':[" + PAYMENT_JSON + "]}"))
+        .contains("permission_denied");
+  }
+
+  @Test
+  void endsConnectionsAndStreamsOfRevokedIdentity() throws Exception {
+    secure.issueIdentity("leaked", "admin");
+    secure.runCommand("checkpoint --identity=leaked").assertSuccess();
+    Process stream = openStream("leaked");
+    try (SealstoreClient client = secure.connectClient("leaked")) {
+      runOperation(client, DEFAULT, tx -> tx.get(PAYMENT));
+
+      secure.runCommand("access revoke leaked").assertSuccess();
+
+      assertThat(stream.waitFor(ProcessCluster.TIMEOUT)).isTrue();
+      assertDenied(() -> runOperation(client, DEFAULT, tx -> tx.get(PAYMENT)));
+    } finally {
+      stream.destroy();
+    }
+    secure.runCommand("log read --identity=leaked").assertFailure("identity=leaked is revoked");
+    assertThat(secure.getPath("leaked", "storage-1", "/metrics")).contains("is revoked");
+    assertThat(secure.readLogs()).containsPattern("Accepted identity=leaked .*CheckpointRequest");
+    secure.runCommand("access grant leaked --table=* --access=admin").assertSuccess();
+    secure.runCommand("log read --identity=leaked").assertSuccess();
+  }
+
+  @Test
+  void endsStreamAtFirstGrantAndKeepsLimitAfterLastOne() throws Exception {
+    secure.issueIdentity("reports", "read-only");
+    Process stream = openStream("reports");
+    try {
+      secure.runCommand("access grant reports --table=event --access=read-write").assertSuccess();
+      assertThat(stream.waitFor(ProcessCluster.TIMEOUT)).isTrue();
+    } finally {
+      stream.destroy();
+    }
+    secure.runCommand("delete event e1 --identity=reports").assertFailure("PERMISSION_DENIED");
+    secure.runCommand("get event e1 --identity=reports").assertSuccess();
+    secure.runCommand("access revoke reports --table=event").assertSuccess();
+    secure.runCommand("get event e1 --identity=reports").assertFailure("PERMISSION_DENIED");
+  }
+
+  @Test
+  void changesNothingForInvalidInputOrOtherIdentities() throws Exception {
+    String settings = secure.runCommand("access list --json").assertSuccess();
+
+    secure.runCommand("access grant a --table=x*y --access=read-only").assertFailure("has a *");
+    secure
+        .runCommand("access grant a --table=$settings --access=read-only")
+        .assertFailure("reserved");
+    secure.runCommand("access grant a --table=x --access=admin").assertFailure("cannot be granted");
+    secure.runCommand("access revoke marketing --table=x").assertFailure("[event, mkt-*]");
+    secure.runCommand("access revoke gateway-1").assertFailure("a node");
+    secure.runCommand("access revoke admin").assertFailure("cannot limit itself");
+    try (SealstoreClient client = secure.connectClient("read-write")) {
+      assertDenied(() -> runOperation(client, DEFAULT, tx -> tx.delete(ClusterSettings.KEY)));
+    }
+
+    assertThat(secure.runCommand("access list --json").assertSuccess()).isEqualTo(settings);
+  }
+
+  @Test
+  void servesNoRecordsUntilGatewayHasReadGrants() throws Exception {
+    ProcessCluster cluster = secure.cluster();
+    int shard = BucketRange.ofShard(0, 2).contains(getBucket(ClusterSettings.KEY)) ? 0 : 1;
+    BucketRange otherBuckets = BucketRange.ofShard(1 - shard, 2);
+    Key key =
+        IntStream.range(0, 100)
+            .mapToObj(index -> Key.of("payment", "p" + index))
+            .filter(candidate -> otherBuckets.contains(getBucket(candidate)))
+            .findFirst()
+            .orElseThrow();
+    for (String nodeId : List.of("reader-" + (shard + 1), "gateway-1", "gateway-2")) {
+      cluster.killNode(nodeId);
+    }
+    new LocalCluster(directory).launchNode("gateway-1");
+
+    try (SealstoreClient client = secure.connectClient("marketing")) {
+      TransactionOptions options = DEFAULT.withTimeout(Duration.ofSeconds(1));
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () -> {
+            Throwable failure =
+                catchThrowable(() -> client.runReadOnly(options, tx -> tx.get(key)));
+            assertThat(failure).isNotNull();
+            return Optional.of(failure.toString())
+                .filter(text -> !text.contains("does not know the grants"));
+          });
+      assertThat(secure.getPath("marketing", "gateway-1", "/ready")).contains("access_ready");
+      cluster.startNodes();
+      assertDenied(() -> client.runReadOnly(tx -> tx.get(key)));
+    } finally {
+      cluster.startNodes();
+    }
+  }
+
+  @Test
+  void restoresGrants(@TempDir Path restoredDirectory) throws Exception {
+    Path backup = directory.resolve("backup");
+    secure.runCommand("backup --to=" + backup).assertSuccess();
+    try (SecureCluster restored = SecureCluster.startCluster(restoredDirectory)) {
+      restored.issueIdentity("marketing", "read-write");
+
+      restored.runCommand("restore --from=" + backup).assertSuccess();
+
+      restored.runCommand("get payment p1 --identity=marketing").assertFailure("PERMISSION_DENIED");
+      restored.runCommand("get event e1 --identity=marketing").assertSuccess();
+    }
+  }
+
+  private static int getBucket(Key key) {
+    return BucketRange.getBucket(key.getPartitionHash());
+  }
+
+  /** Returns when the stream has started. */
+  private static Process openStream(String name) throws IOException {
+    Process stream = secure.createCurl(name, "gateway-1", "/v1/changes?progress=true").start();
+    assertThat(stream.inputReader().readLine()).isNotNull().doesNotContain("error");
+    return stream;
+  }
+
+  private static void runOperation(
+      SealstoreClient client, TransactionOptions options, Consumer<Transaction> operation) {
+    client.runTransaction(
+        options,
+        tx -> {
+          operation.accept(tx);
+          return true;
+        });
+  }
+
+  private static void assertDenied(ThrowingCallable call) {
+    assertThatThrownBy(call).hasMessageContaining("PERMISSION_DENIED");
+  }
+}

@@ -1,0 +1,123 @@
+package io.sealstore.tools.security;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.Position;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.ReadTransaction;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.message.AdminMessage.MetricsReply;
+import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.transport.AdminClient;
+import io.sealstore.transport.security.ClusterSettings;
+import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.IdentityRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Reads and changes the {@link ClusterSettings}. */
+public final class SettingsAdmin implements AutoCloseable {
+  /**
+   * A committed change.
+   *
+   * @param unconfirmedNodes those that have not reported it in time, for example because they are
+   *     down
+   */
+  public record Change(long position, List<String> unconfirmedNodes) {}
+
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
+
+  /** An overload may be the reason for the change. */
+  private static final TransactionOptions OPTIONS =
+      TransactionOptions.DEFAULT.withPriority(Priority.HIGH);
+
+  private final ClientConfig config;
+  private final SealstoreClient client;
+
+  public SettingsAdmin(ClientConfig config) {
+    this.config = config;
+    this.client = SealstoreClient.connect(config);
+  }
+
+  public ClusterSettings fetchSettings() {
+    return client.runReadOnly(OPTIONS, SettingsAdmin::readSettings).value();
+  }
+
+  /** Changes the rule of the client identity {@code name}. */
+  public Change updateRule(String name, UnaryOperator<IdentityRule> update)
+      throws InterruptedException {
+    Credentials credentials = config.toClusterAddresses().credentials();
+    if (credentials == null) {
+      throw new IllegalArgumentException("the cluster has no TLS, so its clients have no identity");
+    }
+    if (name.isEmpty() || listNodeIds().contains(name)) {
+      throw new IllegalArgumentException("name=\"" + name + "\" is empty or a node");
+    }
+    if (name.equals(credentials.getIdentity().name())) {
+      throw new IllegalArgumentException(
+          "identity=" + name + " cannot limit itself; use another admin with --identity");
+    }
+    return updateSettings(settings -> settings.updateRule(name, update));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** Returns when the nodes apply the change. */
+  private Change updateSettings(UnaryOperator<ClusterSettings> update) throws InterruptedException {
+    Position position =
+        client
+            .runTransaction(
+                OPTIONS,
+                transaction -> {
+                  byte[] value = update.apply(readSettings(transaction)).encodeValue();
+                  transaction.put(ClusterSettings.KEY, value);
+                  return true;
+                })
+            .position();
+    return new Change(position.value(), waitForNodes(position.value()));
+  }
+
+  private List<String> waitForNodes(long version) throws InterruptedException {
+    List<String> pendingIds = new ArrayList<>(listNodeIds());
+    long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+    try (var admin = new AdminClient(config.toClusterAddresses())) {
+      while (!pendingIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        NANOSECONDS.sleep(Timing.POLL_INTERVAL_NANOS);
+        admin
+            .collectReplies(
+                pendingIds, MetricsRequest::new, MetricsReply.class, CONFIRMATION_TIMEOUT)
+            .join()
+            .stream()
+            .filter(reply -> hasVersion(reply, version))
+            .forEach(reply -> pendingIds.remove(reply.node().nodeId()));
+      }
+    }
+    return pendingIds;
+  }
+
+  private List<String> listNodeIds() {
+    return config.cluster().nodes().stream().map(NodeConfig::id).toList();
+  }
+
+  private static boolean hasVersion(MetricsReply reply, long version) {
+    return reply.samples().stream()
+        .anyMatch(sample ->
+            sample.name().equals(ClusterSettings.VERSION_METRIC) && sample.value() >= version);
+  }
+
+  private static ClusterSettings readSettings(ReadTransaction transaction) {
+    return transaction
+        .get(ClusterSettings.KEY)
+        .map(ClusterSettings::parseValue)
+        .orElse(ClusterSettings.EMPTY);
+  }
+}
