@@ -32,6 +32,7 @@
     <module>sealstore-ycsb</module>
     <module>examples/booking-service</module>
     <module>sealstore-system-test</module>
+    <module>sealstore-architecture-test</module>
   </modules>
 
   <properties>

@@ -9,17 +9,12 @@
   </parent>
 
   <artifactId>sealstore-system-test</artifactId>
-  <description>Architecture tests and tests of real processes.</description>
+  <description>Tests of real processes. They do not depend on the simulator, so they run beside its tests.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.sealstore</groupId>
       <artifactId>sealstore-cli</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.sealstore</groupId>
-      <artifactId>sealstore-simulator</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -42,11 +37,6 @@
       <groupId>io.sealstore</groupId>
       <artifactId>sealstore-testkit</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -1,4 +1,4 @@
-package io.sealstore.systemtest;
+package io.sealstore.architecturetest;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
