@@ -37,3 +37,21 @@ All keys share one namespace, and their records hold stored results. An identity
 | The key's name must match a grant | Chosen. It needs no state, and a program with other names fails with a message that gives the remedy. |
 
 Read sets hold only hashes, so they cannot be checked. They reveal no value, and the manual states the limit.
+
+## Quotas
+
+In the same trial, one team filled the readers in 12 s, bookings fell by 94%, and nothing named the table.
+
+| Option | Result |
+|---|---|
+| Replay decides a quota | Exact, but a reader knows only the sizes of its shard, and all readers must reach one verdict. Not built. |
+| A periodic scan counts the tables | No cost per write, but a scan of 40M records takes longer than the incident did. Not built. |
+| The store keeps totals, and gateways poll them | Chosen. It costs one hash and one lookup per stored or removed record, and a table overshoots by about 0.2 s of writes. |
+
+A quota takes a pattern, because an identity with a grant for `mkt-*` could otherwise continue in a new table.
+
+A rate holds per gateway. Dividing it by the number of gateways would give a client with one connection only a fraction, and a shared bucket needs a protocol.
+A plain bucket refuses each request of a transaction independently, so under a tenfold excess few transactions of three requests would finish. Later requests therefore borrow tokens.
+Resubmissions pass both quotas, as they pass the checks of capacity, because only the log can decide them.
+
+A drop is a scan with deletes. A single log record would be faster, but checkpoints, the feed, conflicts and backups would each need a rule for it.

@@ -36,7 +36,7 @@ MAX_BACKOFF_SECONDS = 0.5
 TRANSIENT_REASONS = ("overloaded", "unavailable")
 
 # These hold only for one copy of a request, and a proxy may have sent another.
-SINGLE_COPY_REASONS = (*TRANSIENT_REASONS, "disk_full", "memory_full")
+SINGLE_COPY_REASONS = (*TRANSIENT_REASONS, "disk_full", "memory_full", "quota_exceeded")
 
 # A node gives these before it handles the request, for its own roles, host name or credentials.
 NODE_REASONS = ("not_found", "foreign_origin", "permission_denied")

@@ -145,6 +145,11 @@ public final class Key implements Comparable<Key> {
     return tableHash;
   }
 
+  /** Internal. Returns a strong hash of the table of the encoded key at {@code keyOffset}. */
+  public static long computeTableId(byte[] bytes, int keyOffset) {
+    return KeyHashes.hashPartition(bytes, keyOffset + HEADER_BYTES, bytes[keyOffset]);
+  }
+
   /** Internal. Returns whether the encoded key at the start of {@code bytes} has this table. */
   public boolean hasSameTable(byte[] bytes) {
     return Arrays.equals(

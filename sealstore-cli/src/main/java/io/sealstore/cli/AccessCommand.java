@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -19,10 +20,11 @@ import picocli.CommandLine.Parameters;
 /** {@code sealstore access}. */
 @Command(
     name = "access",
-    description = "Limit identities to tables, and revoke them.",
+    description = "Limit identities to tables and to a request rate, and revoke them.",
     subcommands = {
       AccessCommand.Grant.class,
       AccessCommand.Revoke.class,
+      AccessCommand.Quota.class,
       AccessCommand.ListRules.class
     })
 final class AccessCommand {
@@ -31,7 +33,8 @@ final class AccessCommand {
   /** The component names are the JSON keys. */
   record GrantRow(String table, String access) {}
 
-  record IdentityRow(String name, boolean revoked, List<GrantRow> grants) {}
+  record IdentityRow(
+      String name, boolean revoked, List<GrantRow> grants, @Nullable Long requestsPerSecond) {}
 
   @Command(
       name = "grant",
@@ -76,6 +79,31 @@ final class AccessCommand {
     }
   }
 
+  @Command(name = "quota", description = "Limit the requests of an identity at each gateway.")
+  static final class Quota extends SettingsCommand {
+    @Parameters(paramLabel = "NAME")
+    String name;
+
+    @ArgGroup(multiplicity = "1")
+    Limit limit;
+
+    static final class Limit {
+      @Option(names = "--rate", paramLabel = "N", description = "Requests per second.")
+      long requestsPerSecond = IdentityRule.NO_RATE_LIMIT;
+
+      @Option(names = "--remove", description = "Remove the quota.")
+      boolean isRemoved;
+    }
+
+    @Override
+    SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
+      if (!limit.isRemoved && limit.requestsPerSecond <= 0) {
+        throw new IllegalArgumentException("rate=" + limit.requestsPerSecond + " is not positive");
+      }
+      return admin.updateRule(name, rule -> rule.withRequestRate(limit.requestsPerSecond));
+    }
+  }
+
   @Command(name = "list", description = "Print the identities that are limited or revoked.")
   static final class ListRules implements Callable<Integer> {
     @Mixin ConfigOption config;
@@ -102,12 +130,16 @@ final class AccessCommand {
         rule.grants().entrySet().stream()
             .map(grant -> new GrantRow(grant.getKey(), grant.getValue().toString()))
             .toList();
-    return new IdentityRow(name, rule.isRevoked(), grants);
+    long rate = rule.requestsPerSecond();
+    return new IdentityRow(
+        name, rule.isRevoked(), grants, rate == IdentityRule.NO_RATE_LIMIT ? null : rate);
   }
 
   private static String formatRow(IdentityRow row) {
     var text = new StringJoiner(", ").setEmptyValue(row.revoked() ? "revoked" : "no table");
     row.grants().forEach(grant -> text.add(grant.table() + " " + grant.access()));
-    return "%-20s %s".formatted(row.name(), text);
+    Long rate = row.requestsPerSecond();
+    return "%-20s %s%s"
+        .formatted(row.name(), text, rate == null ? "" : "; " + rate + " requests/s");
   }
 }

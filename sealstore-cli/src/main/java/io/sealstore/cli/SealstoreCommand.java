@@ -59,6 +59,7 @@ public final class SealstoreCommand implements IVersionProvider {
           RecordCommands.Put.class,
           RecordCommands.Delete.class,
           RecordCommands.Scan.class,
+          TableCommand.class,
           CheckpointCommand.class,
           BackupCommands.Create.class,
           BackupCommands.Verify.class,

@@ -42,7 +42,9 @@ public final class NotAppliedException extends SealstoreException {
     /** The idempotency key holds the refusal of another call of this request. */
     ALREADY_REFUSED,
     /** This client is too old or too new for the gateway. The message names both versions. */
-    UNSUPPORTED_VERSION
+    UNSUPPORTED_VERSION,
+    /** A written table has reached its quota, or the identity its rate. The message names it. */
+    QUOTA_EXCEEDED
   }
 
   private final Reason reason;

@@ -51,6 +51,7 @@ public final class HttpService implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final Supplier<ClientConfig> currentConfig;
   private final @Nullable Credentials credentials;
+  private final SharedSettings settings;
   private final NodeConfig node;
   private final DeletionBudget deletions;
   private final IdentityHashMap<EventLoop, AsyncSealstoreClient> clientsByEventLoop =
@@ -75,6 +76,7 @@ public final class HttpService implements AutoCloseable {
     this.currentConfig = () -> replaceAddress(currentConfig.get(), node.id(), localAddress);
     this.deletions = new DeletionBudget(limits.getMaxDeletionBytes());
     this.credentials = credentials;
+    this.settings = settings;
     this.node = node;
     this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
     try {
@@ -173,8 +175,8 @@ public final class HttpService implements AutoCloseable {
         new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses(), credentials);
     AdminClient adminClient = getAdminClient(addresses);
     List<Route> routes = new ArrayList<>();
-    routes.addAll(new NodeRoutes(node.id(), adminClient, metrics, eventLoop).getRoutes());
-    routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
+    routes.addAll(new NodeRoutes(node, adminClient, settings, metrics, eventLoop).getRoutes());
+    routes.addAll(new StatusRoutes(currentConfig, adminClient, settings).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
       routes.addAll(
           DelegatingRoutes.createRoutes(delegator ->

@@ -23,6 +23,7 @@ import io.sealstore.transaction.checkpoint.EntryValidator;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;
 import io.sealstore.transaction.reader.Reader;
+import io.sealstore.transaction.reader.TableSizeService;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.reservation.ReservationQueue;
 import io.sealstore.transaction.sequencer.ConflictFilter;
@@ -81,9 +82,15 @@ public final class NodeRoles {
       case LAYOUT -> new LayoutServer(context, guard.getDisk(), settings.layout());
       case SEQUENCER -> createSequencer(context, settings);
       case STORAGE -> createStorage(context, guard.getDisk(), settings);
-      case READER -> new Reader(context, guard.getDisk(), settings.reader());
+      case READER -> createReader(context, guard.getDisk(), settings);
       case GATEWAY -> createGateway(context, guard, settings);
     };
+  }
+
+  private static Reader createReader(NodeContext context, Disk disk, NodeSettings settings) {
+    var reader = new Reader(context, disk, settings.reader());
+    TableSizeService.addHandler(context, reader);
+    return reader;
   }
 
   private static Gateway createGateway(NodeContext context, LogGuard guard, NodeSettings settings) {

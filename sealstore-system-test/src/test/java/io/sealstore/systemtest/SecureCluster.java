@@ -56,11 +56,14 @@ record SecureCluster(Path directory, ProcessCluster cluster) implements AutoClos
   }
 
   /** Sends {@code body}, in which single quotes stand for double ones, to the first gateway. */
-  String postJson(String name, String path, String body, String... headers) throws Exception {
-    ProcessBuilder curl = createCurl(name, "gateway-1", path);
+  String postJson(String name, String path, String body) throws Exception {
+    return postJsonTo("gateway-1", name, path, body);
+  }
+
+  String postJsonTo(String nodeId, String name, String path, String body) throws Exception {
+    ProcessBuilder curl = createCurl(name, nodeId, path);
     curl.command()
         .addAll(List.of("-HContent-Type:application/json", "-d", body.replace('\'', '"')));
-    Stream.of(headers).forEach(header -> curl.command().add("-H" + header));
     return CommandResult.runProcess(curl).assertSuccess();
   }
 

@@ -232,7 +232,7 @@ abstract class SocketPeer implements Peer {
       access = Access.parseAccess(delegation.access());
       identity = new Identity(delegation.identityName(), access);
     } else {
-      Refusal refusal = access == Access.NODE ? null : checkMessage(message);
+      Refusal refusal = access == Access.NODE && !isClientConnection ? null : checkMessage(message);
       if (refusal == null) {
         host.deliverMessage(this, remoteLogId, message);
         host.batcher.flushIfBatchIsFull();

@@ -210,7 +210,7 @@ final class SealstoreOperations implements Store.Client {
       case NotAppliedException failure -> {
         switch (failure.getReason()) {
           case OUT_OF_BOUNDS, ALREADY_REFUSED -> operation.handleResult(Result.DECLINED, 0);
-          case OVERLOADED, DISK_FULL -> operation.handleResult(Result.REJECTED, 0);
+          case OVERLOADED, DISK_FULL, QUOTA_EXCEEDED -> operation.handleResult(Result.REJECTED, 0);
           case TIMEOUT, CONFLICT, SNAPSHOT_TOO_OLD -> operation.handleResult(Result.TIMED_OUT, 0);
           default -> operation.handleError(failure);
         }

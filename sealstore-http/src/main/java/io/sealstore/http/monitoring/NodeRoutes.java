@@ -1,10 +1,15 @@
 package io.sealstore.http.monitoring;
 
+import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.server.Response;
 import io.sealstore.http.server.Route;
+import io.sealstore.http.server.SharedSettings;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.message.AdminMessage.TableSizesReply;
+import io.sealstore.protocol.message.AdminMessage.TableSizesRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Sample;
 import io.sealstore.protocol.runtime.Timing;
@@ -15,8 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The metrics and probes of one node. Each asks the node over its binary port, so it succeeds only
@@ -28,45 +35,66 @@ public final class NodeRoutes {
   /** {@code unmetConditions} describes each readiness gauge that is 0. */
   private record Readiness(boolean ready, Map<String, String> unmetConditions) {}
 
-  private final String nodeId;
+  private static final Duration TIMEOUT = Duration.ofNanos(Timing.LOSS_TIMEOUT_NANOS);
+
+  private final NodeConfig node;
   private final AdminClient admin;
+  private final SharedSettings settings;
   private final Metrics httpMetrics;
   private final Executor httpThread;
 
   /** Responses are formatted on {@code httpThread}. */
-  public NodeRoutes(String nodeId, AdminClient admin, Metrics httpMetrics, Executor httpThread) {
-    this.nodeId = nodeId;
+  public NodeRoutes(
+      NodeConfig node,
+      AdminClient admin,
+      SharedSettings settings,
+      Metrics httpMetrics,
+      Executor httpThread) {
+    this.node = node;
     this.admin = admin;
+    this.settings = settings;
     this.httpMetrics = httpMetrics;
     this.httpThread = httpThread;
   }
 
   public List<Route> getRoutes() {
     return List.of(
-        createRoute("/metrics", this::formatMetrics),
-        createRoute("/health", NodeRoutes::formatHealth),
-        createRoute("/ready", NodeRoutes::formatReadiness));
+        createRoute(
+            "/metrics",
+            () -> fetchMetrics().thenCombineAsync(fetchTables(), this::formatMetrics, httpThread)),
+        createRoute(
+            "/health", () -> fetchMetrics().thenApplyAsync(NodeRoutes::formatHealth, httpThread)),
+        createRoute(
+            "/ready",
+            () -> fetchMetrics().thenApplyAsync(NodeRoutes::formatReadiness, httpThread)));
   }
 
-  private Route createRoute(String path, Function<MetricsReply, Response> formatter) {
-    return Route.ofGet(
-            path,
-            _ ->
-                admin
-                    .sendRequest(
-                        nodeId,
-                        MetricsRequest::new,
-                        MetricsReply.class,
-                        Duration.ofNanos(Timing.LOSS_TIMEOUT_NANOS))
-                    .thenApplyAsync(formatter, httpThread))
+  private static Route createRoute(String path, Supplier<CompletionStage<Response>> handler) {
+    return Route.ofGet(path, _ -> handler.get())
         .withKind(Route.Kind.PROBE)
         .withAccess(Access.MONITOR);
   }
 
-  private Response formatMetrics(MetricsReply reply) {
+  private CompletableFuture<MetricsReply> fetchMetrics() {
+    return admin.sendRequest(node.id(), MetricsRequest::new, MetricsReply.class, TIMEOUT);
+  }
+
+  /** The result is empty unless the node has a reader that serves. */
+  private CompletableFuture<List<TableSizesReply>> fetchTables() {
+    List<String> nodeIds = node.hasRole(Role.READER) ? List.of(node.id()) : List.of();
+    return admin.collectReplies(nodeIds, TableSizesRequest::new, TableSizesReply.class, TIMEOUT);
+  }
+
+  private Response formatMetrics(MetricsReply reply, List<TableSizesReply> tables) {
     List<Sample> samples = new ArrayList<>(reply.samples());
     samples.addAll(httpMetrics.collectSamples());
-    return PrometheusFormat.createResponse(reply.version(), samples, reply.histograms());
+    return PrometheusFormat.createResponse(
+        reply.version(),
+        samples,
+        reply.histograms(),
+        tables.isEmpty()
+            ? List.of()
+            : PrometheusFormat.convertTables(tables.getFirst(), settings.getSettings()));
   }
 
   private static Response formatHealth(MetricsReply reply) {

@@ -6,7 +6,9 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.client.inspect.LogInspector;
+import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.http.server.Route;
+import io.sealstore.http.server.SharedSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
@@ -55,10 +57,16 @@ public final class StatusRoutes {
       List<NodeMetrics> metrics,
       List<Double> latencyBoundsSeconds) {}
 
+  private record TableRow(
+      String name, long recordCount, long sizeBytes, @Nullable Long quotaBytes) {}
+
   private final AdminClient admin;
+  private final SharedSettings settings;
   private final Supplier<ClientConfig> currentConfig;
 
-  public StatusRoutes(Supplier<ClientConfig> currentConfig, AdminClient admin) {
+  public StatusRoutes(
+      Supplier<ClientConfig> currentConfig, AdminClient admin, SharedSettings settings) {
+    this.settings = settings;
     this.currentConfig = currentConfig;
     this.admin = admin;
   }
@@ -69,6 +77,8 @@ public final class StatusRoutes {
         Route.ofResource("/status.js", getClass(), "status.js", "text/javascript; charset=utf-8"),
         Route.ofResource("/status.css", getClass(), "status.css", "text/css; charset=utf-8"),
         Route.ofGet("/status.json", new CachedDocument(OVERVIEW_MAX_AGE, this::fetchOverview))
+            .withAccess(Access.MONITOR),
+        Route.ofGet("/tables.json", new CachedDocument(OVERVIEW_MAX_AGE, this::fetchTables))
             .withAccess(Access.MONITOR),
         Route.ofGet("/hot-keys.json", new CachedDocument(HOT_KEYS_MAX_AGE, this::fetchHotKeys))
             .withKind(Route.Kind.ALL_TABLES));
@@ -111,6 +121,21 @@ public final class StatusRoutes {
                   metricsReplies.stream().map(StatusRoutes::toNodeMetrics).toList(),
                   PrometheusFormat.getBoundsSeconds());
             });
+  }
+
+  private CompletableFuture<List<TableRow>> fetchTables() {
+    ClusterConfig cluster = currentConfig.get().cluster();
+    return TableSizes.fetchSizes(admin, cluster, HOT_KEYS_REQUEST_TIMEOUT)
+        .thenApply(sizes ->
+            sizes.stream()
+                .limit(PrometheusFormat.MAX_TABLE_COUNT)
+                .map(size ->
+                    new TableRow(
+                        size.name(),
+                        size.recordCount(),
+                        size.sizeBytes(),
+                        settings.getSettings().findQuotaBytes(size.name())))
+                .toList());
   }
 
   /** The inspector blocks, and its threads would be idle on a node whose page is never opened. */

@@ -23,6 +23,10 @@ public final class SharedSettings {
     isKnown = newSettings != null;
   }
 
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
   /** Call this before {@link #getRule}. */
   boolean isKnown() {
     return isKnown;

@@ -10,6 +10,7 @@ const REFUSAL_REASONS = {
   gateway_refusals_total: "overload",
   gateway_disk_full_refusals_total: "disk full",
   gateway_memory_full_refusals_total: "memory full",
+  gateway_quota_refusals_total: "quota",
 };
 
 const recentOverviews = [];
@@ -226,6 +227,12 @@ function createHotKeyRow({ hash, key, isRange, conflictCount }) {
   return { cells: [...cells, formatCount(conflictCount)] };
 }
 
+function createTableRow({ name, recordCount, sizeBytes, quotaBytes }) {
+  const quota = quotaBytes === undefined ? "" : formatCount(quotaBytes);
+  const className = Number(sizeBytes) >= Number(quotaBytes) ? "down" : "";
+  return { cells: [escapeText(name), formatCount(recordCount), formatCount(sizeBytes), quota], className };
+}
+
 /** The document counts as outdated once a request has had no answer for maxSilenceMillis. */
 async function pollDocument(path, maxSilenceMillis, renderDocument, renderError) {
   for (;;) {
@@ -264,4 +271,10 @@ pollDocument(
   FETCH_TIMEOUT_MILLIS,
   (hotKeys) => renderRows("hot-keys", hotKeys.map(createHotKeyRow), "No recent conflicts"),
   (message) => renderRows("hot-keys", [], message),
+);
+pollDocument(
+  "tables.json",
+  FETCH_TIMEOUT_MILLIS,
+  (tables) => renderRows("tables", tables.map(createTableRow), "No records"),
+  (message) => renderRows("tables", [], message),
 );

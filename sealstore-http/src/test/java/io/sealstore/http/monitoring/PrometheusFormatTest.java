@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.http.server.Response;
 import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PrometheusFormatTest {
@@ -21,7 +22,7 @@ class PrometheusFormatTest {
 
     Response response =
         PrometheusFormat.createResponse(
-            "1.2.3+abc", metrics.collectSamples(), metrics.collectHistograms());
+            "1.2.3+abc", metrics.collectSamples(), metrics.collectHistograms(), List.of());
 
     assertThat(new String(response.body(), UTF_8).lines())
         .contains(

@@ -12,8 +12,12 @@ import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.protocol.transaction.TransactionId;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Between an operator's tool and any node. Wire ids 160 to 219. */
 public sealed interface AdminMessage extends Message {
@@ -293,4 +297,31 @@ public sealed interface AdminMessage extends Message {
   /** A partition is represented by its key with an empty sort key. */
   @WireId(215)
   record KeyLookupReply(long requestId, List<Key> keys) implements AdminMessage {}
+
+  /** Asks a reader for the sizes of the tables in its shard. It fails unless it serves. */
+  @WireId(218)
+  record TableSizesRequest(long requestId) implements AdminMessage {}
+
+  /** The largest table comes first. */
+  @WireId(219)
+  record TableSizesReply(
+      long requestId, int shard, int shardCount, long snapshot, List<TableSize> tables)
+      implements AdminMessage {
+    /** Returns the newest reply of each shard, among those of readers with {@code shardCount}. */
+    public static Collection<TableSizesReply> selectNewest(
+        Collection<TableSizesReply> replies, int shardCount) {
+      Map<Integer, TableSizesReply> repliesByShard = new TreeMap<>();
+      for (TableSizesReply reply : replies) {
+        if (reply.shardCount == shardCount) {
+          repliesByShard.merge(
+              reply.shard, reply, (first, next) -> first.snapshot > next.snapshot ? first : next);
+        }
+      }
+      return repliesByShard.values();
+    }
+
+    public static List<TableSize> sumShards(Collection<TableSizesReply> replies) {
+      return TableSize.mergeSizes(replies.stream().flatMap(reply -> reply.tables.stream()));
+    }
+  }
 }

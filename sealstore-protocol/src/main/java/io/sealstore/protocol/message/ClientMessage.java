@@ -297,7 +297,9 @@ public sealed interface ClientMessage extends Message {
       /** A reader has no memory for a put. Reads, and commits without puts, continue. */
       MEMORY_FULL,
       /** The identity of the connection may not send this request. */
-      PERMISSION_DENIED
+      PERMISSION_DENIED,
+      /** A written table has reached its quota, or the identity its request rate. */
+      QUOTA_EXCEEDED
     }
   }
 

@@ -21,6 +21,11 @@ public record CounterUpdate(Key key, long delta, long minimum, long maximum) {
     this(key, delta, minimum, Long.MAX_VALUE);
   }
 
+  /** Returns whether the update can succeed on a counter at 0, which takes no memory. */
+  public boolean canCreateCounter() {
+    return delta != 0 && delta >= minimum && delta <= maximum;
+  }
+
   /** Returns what this update counts towards {@link Limits#MAX_TRANSACTION_BYTES}. */
   public int getSizeBytes() {
     return key.getEncoded().length + 2 * Long.BYTES;

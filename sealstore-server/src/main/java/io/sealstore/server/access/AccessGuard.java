@@ -6,6 +6,7 @@ import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
@@ -13,6 +14,7 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.NetworkHost;
@@ -20,6 +22,7 @@ import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.AccessPolicy;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.IdentityRule;
 import io.sealstore.transport.security.MessageGuard;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,6 +45,9 @@ public final class AccessGuard implements MessageGuard {
   private final Consumer<@Nullable ClusterSettings> listener;
   private final SettingsPoller poller;
   private final AuditLog auditLog;
+  private final TableQuotas tableQuotas;
+  private final Metrics.Counter quotaRefusalCount;
+  private final Map<String, RequestRate> ratesByName = new HashMap<>();
   private ClusterSettings settings = ClusterSettings.EMPTY;
   private final Map<String, TableGrants> grantsByName = new HashMap<>();
   private boolean knowsSettings;
@@ -54,6 +60,12 @@ public final class AccessGuard implements MessageGuard {
     this.listener = listener;
     this.poller = new SettingsPoller(context, this::applySettings);
     this.auditLog = new AuditLog(environment);
+    this.tableQuotas = new TableQuotas(context);
+    this.quotaRefusalCount =
+        environment
+            .getMetrics()
+            .getCounter(
+                "gateway_quota_refusals", "Requests refused for a table's or an identity's quota");
     environment.addShutdownHandler(() -> listener.accept(null));
     if (host.usesTls()
         && context.getTopology().getNode(environment.getSelf().nodeId()).hasRole(Role.GATEWAY)) {
@@ -71,13 +83,13 @@ public final class AccessGuard implements MessageGuard {
 
   @Override
   public @Nullable Refusal checkMessage(Peer sender, @Nullable Identity identity, Message message) {
-    if (identity == null) {
-      return null;
+    if (identity == null || identity.access() == Access.NODE) {
+      return checkTableQuotas(sender, "-", message);
     }
     Access required = AccessPolicy.getRequiredAccess(message.getClass());
     String denial = findDenial(sender, identity, message, required);
     if (denial != null) {
-      auditLog.recordDenial(sender, identity, message, denial);
+      auditLog.recordDenial(sender, identity.name(), message, denial);
       return MessageGuard.toDenial(denial);
     }
     if (required == Access.ADMIN) {
@@ -87,7 +99,30 @@ public final class AccessGuard implements MessageGuard {
         && !(identity.access() == Access.ADMIN && poller.hasReply())) {
       return refuseUnknownSettings(sender);
     }
-    return null;
+    RequestRate rate = ratesByName.get(identity.name());
+    if (rate != null
+        && message instanceof ClientMessage
+        && needsGrant(message, required)
+        && !rate.tryAdmit(message, environment.getNanoTime())) {
+      String detail =
+          "identity="
+              + identity.name()
+              + " exceeds its quota of requestsPerSecond="
+              + rate.requestsPerSecond;
+      return refuseExcess(sender, identity.name(), message, detail);
+    }
+    return checkTableQuotas(sender, identity.name(), message);
+  }
+
+  private @Nullable Refusal checkTableQuotas(Peer sender, String name, Message message) {
+    String excess = message instanceof CommitRequest commit ? tableQuotas.findExcess(commit) : null;
+    return excess == null ? null : refuseExcess(sender, name, message, excess);
+  }
+
+  private Refusal refuseExcess(Peer sender, String name, Message message, String detail) {
+    quotaRefusalCount.increment();
+    auditLog.recordDenial(sender, name, message, detail);
+    return new Refusal(0, Refusal.Reason.QUOTA_EXCEEDED, detail);
   }
 
   private @Nullable String findDenial(
@@ -139,12 +174,18 @@ public final class AccessGuard implements MessageGuard {
     knowsSettings = newSettings != null;
     if (newSettings != null) {
       settings = newSettings;
+      tableQuotas.setSettings(settings);
       grantsByName.clear();
+      ratesByName.clear();
       settings
           .rulesByName()
           .forEach((name, rule) -> {
             if (rule.hasGrants()) {
               grantsByName.put(name, new TableGrants(rule));
+            }
+            if (rule.requestsPerSecond() != IdentityRule.NO_RATE_LIMIT) {
+              ratesByName.put(
+                  name, new RequestRate(rule.requestsPerSecond(), environment.getNanoTime()));
             }
           });
       // An administrator's subscription to the log continues without further messages.

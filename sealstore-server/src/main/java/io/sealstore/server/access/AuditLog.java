@@ -69,15 +69,15 @@ final class AuditLog {
     }
   }
 
-  void recordDenial(Peer sender, Identity identity, Message request, String detail) {
+  void recordDenial(Peer sender, String name, Message request, String detail) {
     long suppressedCount =
         limitersByName
-            .computeIfAbsent(identity.name(), _ -> new LogRateLimiter(MAX_DENIALS_PER_SECOND))
+            .computeIfAbsent(name, _ -> new LogRateLimiter(MAX_DENIALS_PER_SECOND))
             .admitMessage(environment.getNanoTime());
     if (suppressedCount >= 0) {
       LOG.warn(
           "Denied identity={} request={} connection={} suppressedCount={}: {}",
-          identity.name(),
+          name,
           request.getClass().getSimpleName(),
           sender,
           suppressedCount,

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SettingsPoller {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsPoller.class);
-  private static final long INTERVAL_NANOS = 2 * Timing.RETRY_INTERVAL_NANOS;
+  static final long INTERVAL_NANOS = 2 * Timing.RETRY_INTERVAL_NANOS;
   private static final long UNKNOWN_VERSION = -1;
 
   private final NodeContext context;

@@ -26,6 +26,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.TransactionRecord.PartitionPredicate;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.IdentityRule;
+import io.sealstore.transport.security.TablePattern;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,29 +39,23 @@ final class TableGrants {
   private static final byte[] IDEMPOTENCY_TABLE_NAME = IDEMPOTENCY_TABLE.getTable().getBytes(UTF_8);
 
   /**
-   * One grant, in UTF-8.
+   * One grant.
    *
-   * @param keyPrefix the start of the idempotency keys that it covers
+   * @param tables null if it covers only idempotency keys
+   * @param keyPrefix the start of the idempotency keys that it covers, in UTF-8
    */
-  private record Grant(byte[] table, boolean isPrefix, byte[] keyPrefix, Access access) {
+  private record Grant(@Nullable TablePattern tables, byte[] keyPrefix, Access access) {
     static Grant create(Map.Entry<String, Access> entry) {
-      String pattern = entry.getKey();
-      String prefix = IdentityRule.findPrefix(pattern);
-      String keyPrefix = pattern.equals(IdentityRule.ALL_IDEMPOTENCY_KEYS) ? "" : pattern + "/";
-      return new Grant(
-          (prefix == null ? pattern : prefix).getBytes(UTF_8),
-          prefix != null,
-          (prefix == null ? keyPrefix : prefix).getBytes(UTF_8),
-          entry.getValue());
+      if (entry.getKey().equals(IdentityRule.ALL_IDEMPOTENCY_KEYS)) {
+        return new Grant(null, new byte[0], entry.getValue());
+      }
+      var tables = new TablePattern(entry.getKey());
+      return new Grant(tables, tables.getIdempotencyKeyPrefix().getBytes(UTF_8), entry.getValue());
     }
 
     boolean coversTable(byte[] bytes, int keyOffset) {
-      if (Key.isInSystemTable(bytes, keyOffset)) {
-        return keyPrefix.length == 0 && Key.isInTable(bytes, keyOffset, IDEMPOTENCY_TABLE_NAME);
-      }
-      return isPrefix
-          ? Key.hasTablePrefix(bytes, keyOffset, table)
-          : Key.isInTable(bytes, keyOffset, table);
+      return (tables != null && tables.matchesKey(bytes, keyOffset))
+          || (keyPrefix.length == 0 && Key.isInTable(bytes, keyOffset, IDEMPOTENCY_TABLE_NAME));
     }
 
     /** The last byte of UTF-8 text is below 0xFF, so its increment ends the prefix's range. */
@@ -110,7 +105,7 @@ final class TableGrants {
       case ValidateRequest _, UnreserveRequest _, Ping _, Backlog _, WitnessRequest _ -> null;
       // A new type of request is denied until it has a case.
       default ->
-          required == Access.MONITOR ? null : describeGrant(IdentityRule.ALL_TABLES, Access.ADMIN);
+          required == Access.MONITOR ? null : describeGrant(TablePattern.ALL_TABLES, Access.ADMIN);
     };
   }
 
@@ -186,7 +181,7 @@ final class TableGrants {
   private @Nullable String checkAllTables() {
     return rule.canReadAllTables()
         ? null
-        : describeGrant(IdentityRule.ALL_TABLES, Access.READ_ONLY);
+        : describeGrant(TablePattern.ALL_TABLES, Access.READ_ONLY);
   }
 
   private boolean coversTable(byte[] bytes, int keyOffset, Access required) {

@@ -2,16 +2,19 @@ package io.sealstore.tools.security;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ReadTransaction;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.transport.AdminClient;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.Credentials;
@@ -21,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** Reads and changes the {@link ClusterSettings}. */
+/** Administers the {@link ClusterSettings}, and the tables that they limit. */
 public final class SettingsAdmin implements AutoCloseable {
   /**
    * A committed change.
@@ -66,13 +69,8 @@ public final class SettingsAdmin implements AutoCloseable {
     return updateSettings(settings -> settings.updateRule(name, update));
   }
 
-  @Override
-  public void close() {
-    client.close();
-  }
-
   /** Returns when the nodes apply the change. */
-  private Change updateSettings(UnaryOperator<ClusterSettings> update) throws InterruptedException {
+  public Change updateSettings(UnaryOperator<ClusterSettings> update) throws InterruptedException {
     Position position =
         client
             .runTransaction(
@@ -84,6 +82,34 @@ public final class SettingsAdmin implements AutoCloseable {
                 })
             .position();
     return new Change(position.value(), waitForNodes(position.value()));
+  }
+
+  /** Returns the largest first. The sizes are those of each shard's most current reader. */
+  public List<TableSize> fetchTableSizes() {
+    try (var admin = new AdminClient(config.toClusterAddresses())) {
+      return TableSizes.fetchSizes(admin, config.cluster(), CONFIRMATION_TIMEOUT).join();
+    }
+  }
+
+  /**
+   * Deletes all records and counters of {@code table}, and returns their number. Gateways refuse
+   * its puts meanwhile, and after an interruption until a repeat has finished.
+   */
+  public long dropTable(String table) throws InterruptedException {
+    Key.checkTable(table);
+    var deleter = new TableDeleter(client, table);
+    if (!fetchSettings().droppedTables().contains(table) && deleter.isEmpty()) {
+      throw new IllegalArgumentException("table=" + table + " has no records and no counters");
+    }
+    var _ = updateSettings(settings -> settings.withDrop(table, /* isRunning= */ true));
+    long deletedCount = deleter.deleteAll();
+    var _ = updateSettings(settings -> settings.withDrop(table, /* isRunning= */ false));
+    return deletedCount;
+  }
+
+  @Override
+  public void close() {
+    client.close();
   }
 
   private List<String> waitForNodes(long version) throws InterruptedException {

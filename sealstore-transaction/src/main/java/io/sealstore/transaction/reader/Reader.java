@@ -136,6 +136,10 @@ public final class Reader {
     loader.openFiles(files);
   }
 
+  Shard getShard() {
+    return shard;
+  }
+
   ShardState getState() {
     return state;
   }

@@ -8,6 +8,7 @@ import io.sealstore.protocol.codec.EncodedListBuilder;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
@@ -425,6 +426,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   public long getDataBytes() {
     flushWrites();
     return totals.getDataBytes();
+  }
+
+  /** As {@link #getRecordCount()} and {@link #getDataBytes()}, for each table. */
+  public List<TableSize> listTableSizes() {
+    flushWrites();
+    return totals.tables.listSizes();
   }
 
   /** As {@link #getRecordCount()}, for one bucket. */

@@ -22,6 +22,8 @@ final class RecordTotals {
   private static final int DATA_BYTES = 2;
   private static final int BUCKET_WIDTH = 3;
 
+  final TableTotals tables = new TableTotals();
+
   private final long[] bucketTotals = new long[BucketRange.BUCKET_COUNT * BUCKET_WIDTH];
 
   /**
@@ -113,6 +115,7 @@ final class RecordTotals {
     long bytesDelta = sign * (key.getSize() + valueSize);
     recordCount += sign;
     dataBytes += bytesDelta;
+    tables.addRecord(key, sign, bytesDelta);
     if ((recordCount | dataBytes) < 0) {
       throw createViolation("recordCount=%d or dataBytes=%d is negative", recordCount, dataBytes);
     }

@@ -20,6 +20,7 @@ public final class AccessPolicy {
           entry(AdminMessage.TimeRequest.class, MONITOR),
           entry(AdminMessage.TraceRequest.class, MONITOR),
           entry(AdminMessage.StatusRequest.class, MONITOR),
+          entry(AdminMessage.TableSizesRequest.class, MONITOR),
           entry(ClientMessage.Ping.class, READ_ONLY),
           entry(ClientMessage.Backlog.class, READ_ONLY),
           entry(ClientMessage.ReadRequest.class, READ_ONLY),

@@ -1,37 +1,35 @@
 package io.sealstore.transport.security;
 
-import io.sealstore.Key;
+import static io.sealstore.transport.security.TablePattern.ALL_TABLES;
+
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster's settings say about one client identity. They never raise the access of its
  * certificate.
  *
- * @param grants the access to the tables of each pattern, which is a name or a prefix and {@code *}
+ * @param grants the access to the tables of each {@link TablePattern}
+ * @param requestsPerSecond the limit at each gateway, or {@link #NO_RATE_LIMIT}
  */
-public record IdentityRule(boolean isRevoked, Map<String, Access> grants) {
-  public static final String ALL_TABLES = "*";
+public record IdentityRule(boolean isRevoked, Map<String, Access> grants, long requestsPerSecond) {
+  public static final long NO_RATE_LIMIT = 0;
 
   /** The pattern of all idempotency keys. No table has this name. */
   public static final String ALL_IDEMPOTENCY_KEYS = "$idempotency";
 
   /** The rule of an identity that the settings do not name. */
   public static final IdentityRule UNLIMITED =
-      new IdentityRule(/* isRevoked= */ false, Map.of(ALL_TABLES, Access.ADMIN));
+      new IdentityRule(/* isRevoked= */ false, Map.of(ALL_TABLES, Access.ADMIN), NO_RATE_LIMIT);
 
   public IdentityRule {
+    if (requestsPerSecond < 0) {
+      throw new IllegalArgumentException("requestsPerSecond=" + requestsPerSecond + " is negative");
+    }
     grants.forEach(IdentityRule::checkGrant);
     grants = Collections.unmodifiableMap(new TreeMap<>(grants));
-  }
-
-  /** Returns the start of the names that {@code pattern} matches, or null for a single name. */
-  public static @Nullable String findPrefix(String pattern) {
-    return pattern.endsWith(ALL_TABLES) ? pattern.substring(0, pattern.length() - 1) : null;
   }
 
   /** Returns whether the grants limit the identity at all. */
@@ -52,7 +50,7 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants) {
     Map<String, Access> newGrants =
         new HashMap<>(hasGrants() && access != Access.ADMIN ? grants : Map.of());
     newGrants.put(pattern, access);
-    return new IdentityRule(/* isRevoked= */ false, newGrants);
+    return new IdentityRule(/* isRevoked= */ false, newGrants, requestsPerSecond);
   }
 
   /** Without its last grant, the identity has access to no table. */
@@ -62,20 +60,20 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants) {
       throw new IllegalArgumentException(
           "table=" + pattern + " is not one of the granted patterns=" + newGrants.keySet());
     }
-    return new IdentityRule(isRevoked, newGrants);
+    return new IdentityRule(isRevoked, newGrants, requestsPerSecond);
   }
 
   public IdentityRule revokeAccess() {
-    return new IdentityRule(/* isRevoked= */ true, Map.of());
+    return new IdentityRule(/* isRevoked= */ true, Map.of(), requestsPerSecond);
+  }
+
+  public IdentityRule withRequestRate(long newRequestsPerSecond) {
+    return new IdentityRule(isRevoked, grants, newRequestsPerSecond);
   }
 
   private static void checkGrant(String pattern, Access access) {
-    String name = Objects.requireNonNullElse(findPrefix(pattern), pattern);
-    if (name.contains(ALL_TABLES)) {
-      throw new IllegalArgumentException("table=" + pattern + " has a * before its end");
-    }
-    if (!pattern.equals(ALL_TABLES) && !pattern.equals(ALL_IDEMPOTENCY_KEYS)) {
-      Key.checkTable(name);
+    if (!pattern.equals(ALL_IDEMPOTENCY_KEYS)) {
+      var unused = new TablePattern(pattern);
     }
     if (access == Access.NODE || (access == Access.ADMIN && !pattern.equals(ALL_TABLES))) {
       throw new IllegalArgumentException(

@@ -5,7 +5,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
 import org.jspecify.annotations.Nullable;
 
-/** Authorizes every message from the network whose sender is not a node. */
+/** Authorizes every message from the network except those between nodes' roles. */
 @FunctionalInterface
 public interface MessageGuard {
   /** Applies only the {@link AccessPolicy}. */

@@ -229,7 +229,9 @@ final class ConditionalCommit implements Commit.Listener {
     Reason reason = failure instanceof NotAppliedException refusal ? refusal.getReason() : null;
     if (keyedCall == null) {
       reportFailure(failure);
-    } else if (reason == Reason.DISK_FULL || reason == Reason.MEMORY_FULL) {
+    } else if (reason == Reason.DISK_FULL
+        || reason == Reason.MEMORY_FULL
+        || reason == Reason.QUOTA_EXCEEDED) {
       // The gateway checks the capacity before the key, and a repeat needs none.
       keyedCall.lookUpOutcome(() -> reportFailure(failure));
     } else if (isAttempt

@@ -1,0 +1,57 @@
+package io.sealstore.server.access;
+
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+
+/**
+ * A token bucket that holds one second of an identity's requests. A transaction that has started
+ * may borrow another second, or each would be refused halfway and none would commit.
+ */
+final class RequestRate {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  final long requestsPerSecond;
+  private double tokenCount;
+  private long refillNanos;
+
+  RequestRate(long requestsPerSecond, long nowNanos) {
+    this.requestsPerSecond = requestsPerSecond;
+    this.tokenCount = (double) requestsPerSecond;
+    this.refillNanos = nowNanos;
+  }
+
+  boolean tryAdmit(Message request, long nowNanos) {
+    double newTokens = (double) (nowNanos - refillNanos) / NANOS_PER_SECOND * requestsPerSecond;
+    tokenCount = Math.min((double) requestsPerSecond, tokenCount + newTokens);
+    refillNanos = nowNanos;
+    double minTokenCount = isContinuation(request) ? -requestsPerSecond : 0;
+    if (tokenCount - 1 >= minTokenCount) {
+      tokenCount--;
+      return true;
+    }
+    return decidesOutcome(request);
+  }
+
+  private static boolean isContinuation(Message request) {
+    return switch (request) {
+      case ReadRequest read -> read.selector().mode() == SnapshotSelector.Mode.EXACT;
+      case ScanRequest scan -> scan.selector().mode() == SnapshotSelector.Mode.EXACT;
+      case TableScanRequest scan -> scan.selector().mode() == SnapshotSelector.Mode.EXACT;
+      case CommitRequest commit -> commit.transaction().hasReads();
+      default -> request instanceof ValidateRequest || request instanceof ReserveRequest;
+    };
+  }
+
+  /** A refusal of these would leave an outcome unknown. */
+  private static boolean decidesOutcome(Message request) {
+    return request instanceof CloseKeyRequest
+        || (request instanceof CommitRequest commit && commit.isResubmission());
+  }
+}

@@ -1,0 +1,174 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.tools.admin.Polling;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Table administration and quotas on a cluster of processes. */
+class QuotaTest {
+  private static final TransactionOptions DEFAULT = TransactionOptions.DEFAULT;
+  private static final byte[] VALUE = new byte[100];
+
+  @TempDir static Path directory;
+  private static SecureCluster secure;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    secure = SecureCluster.startCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    secure.close();
+  }
+
+  @Test
+  void listsAndDropsTableWithItsCounters() throws Exception {
+    long sizeBytes;
+    try (SealstoreClient client = secure.connectClient("read-write")) {
+      sizeBytes = putRecords(client, "old", 5000);
+      putRecords(client, "older", 1);
+      client.commitConditionally(
+          Map.of(),
+          writes -> {
+            writes.addToCounter(Key.of("old", "a"), 7, 0);
+            writes.addToCounter(Key.of("old", "b"), Long.MIN_VALUE, Long.MIN_VALUE);
+          });
+    }
+    JsonNode table = findTable("old").orElseThrow();
+    assertThat(table.get("recordCount").asLong()).isEqualTo(5002);
+    assertThat(table.get("sizeBytes").asLong()).isBetween(sizeBytes, sizeBytes + 100);
+    assertThat(table.get("quotaBytes").isNull()).isTrue();
+    assertThat(secure.getPath("read-only", "reader-1", "/metrics"))
+        .contains("sealstore_table_size_bytes{shard=\"0\",table=\"old\"}");
+    assertThat(secure.getPath("read-only", "layout-1", "/tables.json")).contains("5002");
+
+    secure.runCommand("table drop old --identity=read-write").assertFailure("access=admin");
+    secure.runCommand("table drop old").assertSuccess();
+
+    assertThat(findTable("old")).isEmpty();
+    assertThat(findTable("older")).isPresent();
+    assertThat(secure.readLogs()).containsPattern("identity=admin .*added=.dropping old");
+    secure.runCommand("table drop old").assertFailure("table=old has no records");
+    secure.runCommand("put old a --value=b").assertSuccess();
+  }
+
+  @Test
+  void refusesOnlyPutsIntoFullTables() throws Exception {
+    secure.runCommand("table quota click-* --bytes=50000").assertSuccess();
+    try (SealstoreClient client = secure.connectClient("read-write")) {
+      Key key = Key.of("click-b", "p");
+      TransactionOptions keyed = DEFAULT.withIdempotencyKey("click-1");
+      client.commitConditionally(keyed, Map.of(), writes -> writes.put(key, VALUE));
+      putRecords(client, "click-a", 1000);
+
+      for (String nodeId : List.of("gateway-1", "gateway-2")) {
+        waitUntilResponse(nodeId, "quota_exceeded");
+      }
+
+      assertThatThrownBy(() -> putRecords(client, "click-c", 1))
+          .hasMessageContainingAll("QUOTA_EXCEEDED", "table=click-*", "quotaBytes=50000");
+      assertThatThrownBy(
+              () -> client.commitConditionally(Map.of(), writes -> writes.addToCounter(key, 1, 0)))
+          .hasMessageContaining("QUOTA_EXCEEDED");
+      assertThat(
+              client
+                  .commitConditionally(keyed, Map.of(), writes -> writes.put(key, VALUE))
+                  .isDuplicate())
+          .isTrue();
+      putRecords(client, "booking", 1);
+      client.commitConditionally(Map.of(), writes -> writes.delete(key));
+    }
+    assertThat(findTable("click-a").orElseThrow().get("quotaBytes").asLong()).isEqualTo(50_000);
+    assertThat(runPython("read-write", "click-a")).contains("quota_exceeded");
+    secure.runCommand("table drop click-a").assertSuccess();
+    waitUntilResponse("gateway-1", "position");
+    secure.runCommand("table quota click-* --remove").assertSuccess();
+    secure
+        .runCommand("table quota click-* --remove")
+        .assertFailure("not one of those with a quota");
+    secure.runCommand("table quota click-a --bytes=-1").assertFailure("negative");
+  }
+
+  @Test
+  void limitsRequestRateOfOneIdentity() throws Exception {
+    secure.issueIdentity("batch", "read-write");
+    secure.runCommand("access quota batch --rate=0").assertFailure("not positive");
+    secure.runCommand("access quota batch --rate=1").assertSuccess();
+    try (SealstoreClient limited = secure.connectClient("batch");
+        SealstoreClient other = secure.connectClient("read-write")) {
+      assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> putRecords(limited, "job", 1)))
+          .hasMessageContainingAll("QUOTA_EXCEEDED", "identity=batch", "requestsPerSecond=1");
+      IntStream.range(0, 50).forEach(_ -> putRecords(other, "job", 1));
+      assertThat(runPython("batch", "job")).contains("quota_exceeded", "identity=batch");
+      secure.runCommand("access quota batch --remove").assertSuccess();
+      IntStream.range(0, 50).forEach(_ -> putRecords(limited, "job", 1));
+    }
+  }
+
+  private static void waitUntilResponse(String nodeId, String expectedText) throws Exception {
+    String body = "{'puts':[{'key':{'table':'click-b','partitionKey':'p'},'value':'v'}]}";
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () -> {
+          try {
+            return Optional.of(secure.postJsonTo(nodeId, "read-write", "/v1/commit", body))
+                .filter(response -> !response.contains(expectedText));
+          } catch (Exception e) {
+            throw new IOException(e);
+          }
+        });
+  }
+
+  /** Puts records with the Python client until it fails, and returns the error. */
+  private static String runPython(String name, String table) throws Exception {
+    String program =
+        """
+        import sys
+        from sealstore import Client, Key, NotAppliedError
+        client = Client([sys.argv[1]], credentials_directory=sys.argv[2], identity=sys.argv[3])
+        try:
+            for _ in range(1000):
+                client.run_transaction(lambda tx: tx.put(Key(sys.argv[4], "p"), b"v"))
+        except NotAppliedError as error:
+            print(error.reason, error)
+        """;
+    String url = secure.getUrl("gateway-1");
+    String credentials = directory.resolve("credentials").toString();
+    return PythonClientTest.runPython(url, "-c", program, url, credentials, name, table)
+        .assertSuccess();
+  }
+
+  private static Optional<JsonNode> findTable(String name) throws Exception {
+    return secure
+        .runCommand("table list --json")
+        .parseJson()
+        .get("tables")
+        .valueStream()
+        .filter(table -> table.get("name").asString().equals(name))
+        .findFirst();
+  }
+
+  /** Returns the size of the keys and values. */
+  private static long putRecords(SealstoreClient client, String table, int count) {
+    List<Key> keys =
+        IntStream.range(0, count).mapToObj(index -> Key.of(table, "p" + index)).toList();
+    client.commitConditionally(Map.of(), writes -> keys.forEach(key -> writes.put(key, VALUE)));
+    return keys.stream().mapToLong(key -> (long) key.getEncoded().length + VALUE.length).sum();
+  }
+}

@@ -1,0 +1,70 @@
+package io.sealstore.transaction.store;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.TableSize;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The count and size of the stored records of each table. */
+final class TableTotals {
+  /** Bounds the heap. Further tables count as one, whose name no table has. */
+  static final int MAX_TABLE_COUNT = 10_000;
+
+  private static final String IDEMPOTENCY_TABLE = IdempotencyRecord.createKey("").getTable();
+
+  private static final class Total {
+    final String name;
+    long recordCount;
+    long sizeBytes;
+
+    Total(String name) {
+      this.name = name;
+    }
+  }
+
+  private final Long2ObjectHashMap<Total> totalsByTableId = new Long2ObjectHashMap<>();
+  private final Total otherTables = new Total("$other");
+
+  /** {@code sign} is 1 for a record that is stored, and -1 for one that is removed. */
+  void addRecord(KeySlice key, long sign, long bytesDelta) {
+    long tableId = Key.computeTableId(key.bytes, key.prefixOffset);
+    Total total = totalsByTableId.get(tableId);
+    if (total == null) {
+      total = addTable(tableId, key.copyKey());
+    }
+    total.recordCount += sign;
+    total.sizeBytes += bytesDelta;
+  }
+
+  /** Counters count toward their table. Of the reserved tables, only the keys can be large. */
+  List<TableSize> listSizes() {
+    return TableSize.mergeSizes(
+        Stream.concat(
+                totalsByTableId.values().stream().filter(TableTotals::isListed),
+                Stream.of(otherTables))
+            .filter(total -> total.recordCount > 0)
+            .map(total -> new TableSize(total.name, total.recordCount, total.sizeBytes)));
+  }
+
+  private static boolean isListed(Total total) {
+    return !total.name.startsWith("$") || total.name.equals(IDEMPOTENCY_TABLE);
+  }
+
+  /** A table with records in {@link #otherTables} must not get a total of its own. */
+  private Total addTable(long tableId, Key key) {
+    if (otherTables.recordCount > 0) {
+      return otherTables;
+    }
+    if (totalsByTableId.size() == MAX_TABLE_COUNT) {
+      totalsByTableId.values().removeIf(total -> total.recordCount == 0);
+      if (totalsByTableId.size() > MAX_TABLE_COUNT / 10 * 9) {
+        return otherTables;
+      }
+    }
+    var total = new Total(key.getTable().substring(key.isCounter() ? 1 : 0));
+    totalsByTableId.put(tableId, total);
+    return total;
+  }
+}
