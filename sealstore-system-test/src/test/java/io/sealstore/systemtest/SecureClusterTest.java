@@ -101,6 +101,10 @@ class SecureClusterTest {
   /** Only a cluster with TLS has all metrics. The simulator's page lists counters of its own. */
   @Test
   void exportsEveryMetricUnderItsDocumentedName() throws Exception {
+    // The metrics of tables have a series for each table and each quota.
+    cluster.runSubcommand("put", "metric", "A1", "--value=v").assertSuccess();
+    runCommand("table", "quota", "metric", "--bytes=1", "--config", cluster.getClusterFile())
+        .assertSuccess();
     Set<String> exportedNames = new TreeSet<>();
     for (String nodeId : List.of("layout-1", "storage-1", "reader-1", "gateway-1")) {
       String url = "https://" + cluster.getNode(nodeId).httpAddress() + "/metrics";
