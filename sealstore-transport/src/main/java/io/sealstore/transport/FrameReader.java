@@ -50,6 +50,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter
 
   @Override
   public void readFrames(ByteBuf input) {
+    peer.host.clearEventTime();
     while (input.isReadable() && peer.usesChannel(channel)) {
       if (partialFrame == null && Frames.getMissingBytes(input) <= 0) {
         Frames.readFrame(input, peer.getVersion(), this);

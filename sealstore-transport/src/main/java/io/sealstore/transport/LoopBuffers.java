@@ -5,7 +5,8 @@ import io.netty.channel.unix.Buffer;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The buffers that all {@link DirectSocket}s of one event loop share, so that they stay in the
@@ -15,8 +16,12 @@ final class LoopBuffers {
   /** The most that one system call reads or writes. */
   static final int TRANSFER_BYTES = 256 << 10;
 
-  private static final int SMALL_BUFFER_BYTES = 2048;
-  private static final int MAX_SMALL_BUFFER_COUNT = 512;
+  private static final int MIN_BUFFER_BYTES = 2048;
+
+  /** The capacities of recycled buffers double from one size class to the next. */
+  private static final int SIZE_CLASS_COUNT = 9;
+
+  private static final int MAX_FREE_BYTES_PER_CLASS = 1 << 20;
 
   private static final FastThreadLocal<LoopBuffers> INSTANCES =
       new FastThreadLocal<>() {
@@ -28,7 +33,7 @@ final class LoopBuffers {
         @Override
         protected void onRemoval(LoopBuffers buffers) {
           buffers.plaintext.release();
-          buffers.smallBuffers.forEach(ByteBuf::release);
+          buffers.freeBuffersByClass.forEach(stack -> stack.forEach(ByteBuf::release));
         }
       };
 
@@ -39,7 +44,8 @@ final class LoopBuffers {
   final long outputAddress = Buffer.memoryAddress(output);
   final ByteBuf plaintext = Sockets.ALLOCATOR.directBuffer(TRANSFER_BYTES);
 
-  private final Deque<ByteBuf> smallBuffers = new ArrayDeque<>();
+  private final List<ArrayDeque<ByteBuf>> freeBuffersByClass =
+      Stream.generate(ArrayDeque<ByteBuf>::new).limit(SIZE_CLASS_COUNT).toList();
 
   private LoopBuffers() {}
 
@@ -49,16 +55,29 @@ final class LoopBuffers {
 
   /** Returns an empty, growable buffer. Either {@link #recycleBuffer} or its release frees it. */
   ByteBuf allocateBuffer(int minCapacityBytes) {
-    return minCapacityBytes > SMALL_BUFFER_BYTES || smallBuffers.isEmpty()
-        ? Sockets.ALLOCATOR.directBuffer(Math.max(minCapacityBytes, SMALL_BUFFER_BYTES))
-        : smallBuffers.pop();
+    int sizeClass = getSizeClass(minCapacityBytes);
+    if (sizeClass >= SIZE_CLASS_COUNT) {
+      return Sockets.ALLOCATOR.directBuffer(minCapacityBytes);
+    }
+    ByteBuf buffer = freeBuffersByClass.get(sizeClass).poll();
+    return buffer != null ? buffer : Sockets.ALLOCATOR.directBuffer(MIN_BUFFER_BYTES << sizeClass);
   }
 
   void recycleBuffer(ByteBuf buffer) {
-    if (buffer.capacity() == SMALL_BUFFER_BYTES && smallBuffers.size() < MAX_SMALL_BUFFER_COUNT) {
-      smallBuffers.push(buffer.clear());
+    int sizeClass = getSizeClass(buffer.capacity());
+    if (sizeClass < SIZE_CLASS_COUNT
+        && buffer.capacity() == MIN_BUFFER_BYTES << sizeClass
+        && freeBuffersByClass.get(sizeClass).size()
+            < MAX_FREE_BYTES_PER_CLASS / buffer.capacity()) {
+      freeBuffersByClass.get(sizeClass).push(buffer.clear());
     } else {
       buffer.release();
     }
+  }
+
+  /** Returns the first class whose buffers hold {@code sizeBytes}. */
+  private static int getSizeClass(int sizeBytes) {
+    return Integer.SIZE
+        - Integer.numberOfLeadingZeros(Math.max(0, sizeBytes - 1) / MIN_BUFFER_BYTES);
   }
 }

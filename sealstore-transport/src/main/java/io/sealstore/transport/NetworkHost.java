@@ -44,6 +44,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   private static final Logger LOG = LoggerFactory.getLogger(NetworkHost.class);
   private static final SecureRandom SEEDS = new SecureRandom();
+  private static final long NOT_READ = Long.MIN_VALUE;
 
   /** For all accepted connections together. The number of nodes bounds the outbound ones. */
   private static final long MAX_INBOUND_BUFFER_BYTES = 1 << 30;
@@ -73,6 +74,8 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private boolean acceptsClients = true;
   private boolean isRunning = true;
   private long nextWarningNanos;
+  private long eventNanos = NOT_READ;
+  private long eventWallClockMillis = NOT_READ;
 
   /**
    * Creates a new incarnation of {@code nodeId}.
@@ -203,6 +206,22 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   @Override
+  public long getEventNanoTime() {
+    if (eventNanos == NOT_READ) {
+      eventNanos = getNanoTime();
+    }
+    return eventNanos;
+  }
+
+  @Override
+  public long getEventWallClockMillis() {
+    if (eventWallClockMillis == NOT_READ) {
+      eventWallClockMillis = getWallClockMillis();
+    }
+    return eventWallClockMillis;
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     if (isRunning) {
       var unused = eventLoop.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);
@@ -305,6 +324,12 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
   }
 
+  /** Precedes each timer, task and input of a socket. */
+  void clearEventTime() {
+    eventNanos = NOT_READ;
+    eventWallClockMillis = NOT_READ;
+  }
+
   void deliverMessage(Peer sender, long senderLogId, Message message) {
     counters.receivedMessages.increment();
     batcher.scheduleFlush();
@@ -330,6 +355,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   void runEvent(Runnable event) {
     if (isRunning) {
+      clearEventTime();
       batcher.scheduleFlush();
       try {
         event.run();

@@ -66,6 +66,7 @@ public final class LogAppender {
   private final OnDemandTimer timer;
   private final Counter lossCount;
   private final int gatewayIndex;
+  private int gatewayCount;
   private long stagedCount;
   private long discardEndNanos = Long.MIN_VALUE;
   private long appliedOffset;
@@ -86,6 +87,8 @@ public final class LogAppender {
     environment.addMessageHandler(Filled.class, (_, filled) -> handleFilled(filled));
     environment.addFlushHandler(FlushStage.APPENDS, this::sendWaitingAppends);
     context.layouts().addListener(this::handleLayout);
+    countGateways();
+    context.topologies().addListener(this::countGateways);
   }
 
   public void startAppend(Append append) {
@@ -140,6 +143,10 @@ public final class LogAppender {
   /** The caller would by now have completed any append at or below {@code offset}. */
   public void recordAppliedOffset(long offset) {
     appliedOffset = Math.max(appliedOffset, offset);
+  }
+
+  private void countGateways() {
+    gatewayCount = context.getTopology().getNodes(Role.GATEWAY).size();
   }
 
   private void submitAppend(WaitingAppend waiting) {
@@ -271,7 +278,7 @@ public final class LogAppender {
    * would load the stripes unevenly use each in turn.
    */
   private int selectStripeIndex(int stripeCount) {
-    int gatewayCount = context.getTopology().getNodeIds(Role.GATEWAY).size();
+
     boolean hasFixedStripe = gatewayIndex < gatewayCount - gatewayCount % stripeCount;
     return Layout.getStripeIndex(hasFixedStripe ? gatewayIndex : stagedCount++, stripeCount);
   }

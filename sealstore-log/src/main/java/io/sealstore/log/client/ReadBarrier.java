@@ -26,9 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadBarrier {
   private static final int MAX_ROUND_COUNT = 4;
-
-  /** Bounds the work of the sequencer for one request. Further callers get no bound. */
-  private static final int MAX_ROUND_KEY_COUNT = 8192;
 
   /** After this time without a result, every replica is asked instead of only f+1. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
@@ -71,28 +66,31 @@ public final class ReadBarrier {
     void handleTimeout();
   }
 
-  /** One caller. It refers to nothing once it is answered, timed out or cancelled. */
-  public static final class Waiter {
-    private final long timerCount;
-    private @Nullable Caller caller;
+  /** A caller without keys. It refers to nothing once it is answered, timed out or cancelled. */
+  public static final class Waiter implements Caller {
+    private LongConsumer callback;
+    private Runnable onTimeout;
 
-    // The range of the caller's keys in the request of its round.
-    private int keyStart;
-    private int keyEnd;
-
-    private Waiter(long timerCount, Caller caller) {
-      this.timerCount = timerCount;
-      this.caller = caller;
+    private Waiter(LongConsumer callback, Runnable onTimeout) {
+      this.callback = callback;
+      this.onTimeout = onTimeout;
     }
 
     public void cancel() {
-      caller = null;
+      callback = _ -> {};
+      onTimeout = () -> {};
     }
 
-    private @Nullable Caller takeCaller() {
-      Caller taken = caller;
-      caller = null;
-      return taken;
+    @Override
+    public void handleBarrier(long offset, long lastWriteOffset) {
+      callback.accept(offset);
+      cancel();
+    }
+
+    @Override
+    public void handleTimeout() {
+      onTimeout.run();
+      cancel();
     }
   }
 
@@ -104,9 +102,9 @@ public final class ReadBarrier {
     final long startOffset;
 
     final int stripeIndex;
-    final List<Waiter> waiters;
+    final CallerBatch callers;
     final ClockReadings clocks;
-    long[] keyHashes = {};
+
     long resendNanos;
     long watermark;
     byte[] unwrittenCounts = {};
@@ -118,38 +116,15 @@ public final class ReadBarrier {
         long startNanos,
         long startOffset,
         int stripeIndex,
-        List<Waiter> waiters,
+        CallerBatch callers,
         ClockReadings clocks) {
       this.clocks = clocks;
       this.stripeIndex = stripeIndex;
       this.requestId = requestId;
       this.startNanos = startNanos;
       this.startOffset = startOffset;
-      this.waiters = waiters;
+      this.callers = callers;
       this.resendNanos = startNanos + HEDGE_DELAY_NANOS;
-    }
-
-    void collectKeys() {
-      var hashes = new LongArrayList();
-      for (Waiter waiter : waiters) {
-        waiter.keyStart = hashes.size();
-        if (waiter.caller != null && hashes.size() < MAX_ROUND_KEY_COUNT) {
-          for (Key key : waiter.caller.getKeys()) {
-            hashes.addLong(key.getHash());
-          }
-        }
-        waiter.keyEnd = hashes.size();
-      }
-      keyHashes = hashes.toLongArray();
-    }
-
-    /** {@code waiter} is one of this round. */
-    long computeLastWriteOffset(Waiter waiter) {
-      int unwrittenCount = waiter.keyStart == waiter.keyEnd ? 0 : Integer.MAX_VALUE;
-      for (int index = waiter.keyStart; index < waiter.keyEnd; index++) {
-        unwrittenCount = Math.min(unwrittenCount, unwrittenCounts[index]);
-      }
-      return watermark - 1 - unwrittenCount;
     }
   }
 
@@ -168,10 +143,10 @@ public final class ReadBarrier {
   /** Oldest first, and all of the current layout. */
   private final Deque<Round> rounds = new ArrayDeque<>();
 
-  private List<Waiter> nextWaiters = new ArrayList<>();
+  private CallerBatch nextCallers = new CallerBatch();
 
   /** The expiries of {@link #timeoutTimer}, which a pause of this process does not multiply. */
-  private long timerCount;
+  private int timerCount;
 
   /** The replicas that confirmed the last round first, with clocks that agreed. */
   private int preferredReplicaMask = ALL_REPLICAS;
@@ -192,7 +167,7 @@ public final class ReadBarrier {
     this.slots = slots;
     this.pacer = new Pacer(environment, roundIntervalNanos, slots);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
-    this.timeoutTimer = new OnDemandTimer(environment, this::removeOldWaiters);
+    this.timeoutTimer = new OnDemandTimer(environment, this::removeOldCallers);
     this.roundCount = environment.getMetrics().getCounter("barrier_rounds", "Read barrier rounds");
     this.stripeChangeCount =
         environment
@@ -206,25 +181,14 @@ public final class ReadBarrier {
 
   /** Passes the last released offset to {@code callback}, or else runs {@code onTimeout}. */
   public Waiter requestBarrier(LongConsumer callback, Runnable onTimeout) {
-    return addCaller(
-        new Caller() {
-          @Override
-          public void handleBarrier(long offset, long lastWriteOffset) {
-            callback.accept(offset);
-          }
-
-          @Override
-          public void handleTimeout() {
-            onTimeout.run();
-          }
-        });
+    var waiter = new Waiter(callback, onTimeout);
+    addCaller(waiter);
+    return waiter;
   }
 
-  public Waiter addCaller(Caller caller) {
-    var waiter = new Waiter(timerCount, caller);
-    nextWaiters.add(waiter);
+  public void addCaller(Caller caller) {
+    nextCallers.addCaller(caller, caller.getKeys(), timerCount);
     timeoutTimer.arm(TIMER_INTERVAL_NANOS);
-    return waiter;
   }
 
   /** Returns the time of the latest finished round, which in a callback is the caller's round. */
@@ -237,29 +201,34 @@ public final class ReadBarrier {
     return rounds.isEmpty() ? 0 : environment.getNanoTime() - rounds.getFirst().startNanos;
   }
 
-  private void removeOldWaiters() {
+  private void removeOldCallers() {
     timerCount++;
-    List<Waiter> removed = new ArrayList<>();
-    Predicate<Waiter> isRemoved =
-        waiter -> timerCount - waiter.timerCount > TIMER_COUNT_PER_TIMEOUT && removed.add(waiter);
-    rounds.forEach(round -> round.waiters.removeIf(isRemoved));
-    nextWaiters.removeIf(isRemoved);
-    if (!rounds.isEmpty() || !nextWaiters.isEmpty()) {
+    int oldestTick = timerCount - TIMER_COUNT_PER_TIMEOUT;
+    List<Caller> removed = new ArrayList<>();
+    rounds.forEach(round -> round.callers.removeCallersBefore(oldestTick, removed));
+    nextCallers.removeCallersBefore(oldestTick, removed);
+    if (!removed.isEmpty()) {
+      collectNextCallers(List.of()); // Frees the slots, because no round may start for long.
+    }
+    if (!rounds.isEmpty() || nextCallers.getCallerCount() > 0) {
       timeoutTimer.arm(TIMER_INTERVAL_NANOS);
     }
-    for (Waiter waiter : removed) {
-      Caller caller = waiter.takeCaller();
-      if (caller != null) {
-        caller.handleTimeout();
-      }
-    }
+    removed.forEach(Caller::handleTimeout);
+  }
+
+  /** Puts the callers of {@code abandonedRounds} before those that await the next round. */
+  private void collectNextCallers(Iterable<Round> abandonedRounds) {
+    var callers = new CallerBatch();
+    abandonedRounds.forEach(round -> callers.addCallers(round.callers));
+    callers.addCallers(nextCallers);
+    nextCallers = callers;
   }
 
   private void startRoundIfDue() {
     if (rounds.size() < MAX_ROUND_COUNT
-        && !nextWaiters.isEmpty()
+        && nextCallers.getCallerCount() > 0
         && context.layouts().getLayout().isBootstrapped()
-        && pacer.tryStartBatch(nextWaiters.size())) {
+        && pacer.tryStartBatch(nextCallers.getCallerCount())) {
       Layout layout = context.layouts().getLayout();
       int stripeIndex = selectStripeIndex();
       int replicaCount = layout.stripes().get(stripeIndex).members().size();
@@ -269,19 +238,15 @@ public final class ReadBarrier {
               environment.getNanoTime(),
               releasedOffset,
               stripeIndex,
-              nextWaiters,
+              nextCallers,
               new ClockReadings(layout.tolerance(), replicaCount));
-      nextWaiters = new ArrayList<>();
+      nextCallers = nextCallers.createSuccessor();
       rounds.addLast(round);
       roundCount.increment();
-      round.collectKeys();
+
       sendRequests(round, preferredReplicaMask);
       resendTimer.arm(HEDGE_DELAY_NANOS);
-      for (Waiter waiter : round.waiters) {
-        if (waiter.caller != null && waiter.keyStart < waiter.keyEnd) {
-          waiter.caller.handleKeysSent();
-        }
-      }
+      round.callers.reportKeysSent();
     }
   }
 
@@ -301,7 +266,7 @@ public final class ReadBarrier {
     Layout layout = context.layouts().getLayout();
     environment
         .getPeer(layout.sequencer().nodeId())
-        .send(new WatermarkRequest(layout.epoch(), round.requestId, round.keyHashes));
+        .send(new WatermarkRequest(layout.epoch(), round.requestId, round.callers.getKeyHashes()));
     sendConfirmRequests(round, replicaMask);
   }
 
@@ -356,9 +321,8 @@ public final class ReadBarrier {
   }
 
   private void abandonRounds() {
-    while (!rounds.isEmpty()) {
-      nextWaiters.addAll(0, rounds.removeLast().waiters);
-    }
+    collectNextCallers(rounds);
+    rounds.clear();
     preferredReplicaMask = ALL_REPLICAS;
     silentReplicas.clear();
   }
@@ -473,15 +437,9 @@ public final class ReadBarrier {
       }
       while (rounds.contains(round)) {
         Round finished = rounds.removeFirst();
-        for (Waiter waiter : finished.waiters) {
-          Caller caller = waiter.takeCaller();
-          if (caller != null) {
-            // The sequencer's answer has the keys of its own round only.
-            long offset = round.watermark - 1;
-            caller.handleBarrier(
-                offset, finished.equals(round) ? round.computeLastWriteOffset(waiter) : offset);
-          }
-        }
+        // The sequencer's answer has the keys of its own round only.
+        finished.callers.reportBarrier(
+            round.watermark - 1, finished.equals(round) ? round.unwrittenCounts : null);
       }
     }
   }

@@ -140,6 +140,16 @@ public final class Environment {
     return scheduler.getWallClockMillis();
   }
 
+  /** See {@link Scheduler#getEventNanoTime}. */
+  public long getEventNanoTime() {
+    return scheduler.getEventNanoTime();
+  }
+
+  /** See {@link Scheduler#getEventWallClockMillis}. */
+  public long getEventWallClockMillis() {
+    return scheduler.getEventWallClockMillis();
+  }
+
   /**
    * Returns increasing ids from a random start, so a reply to an earlier incarnation matches none.
    */

@@ -8,6 +8,19 @@ public interface Scheduler {
   /** Returns this host's time since 1970, which may be wrong by any amount and may go back. */
   long getWallClockMillis();
 
+  /**
+   * Returns a {@link #getNanoTime} that was read after the current message or timer arrived.
+   * Messages that arrive together share one reading.
+   */
+  default long getEventNanoTime() {
+    return getNanoTime();
+  }
+
+  /** As {@link #getEventNanoTime}, for {@link #getWallClockMillis}. */
+  default long getEventWallClockMillis() {
+    return getWallClockMillis();
+  }
+
   /** Runs {@code task} as an event of this state machine after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
 

@@ -190,6 +190,15 @@ public final class TransactionRecord {
     return false;
   }
 
+  /** Returns the key of each mutation. */
+  public List<Key> listWrittenKeys() {
+    List<Key> keys = new ArrayList<>(writes.count);
+    for (Mutation mutation : mutations()) {
+      keys.add(mutation.key());
+    }
+    return keys;
+  }
+
   public boolean hasReads() {
     return keyReadCount > 0 || !fields.ranges().isEmpty();
   }

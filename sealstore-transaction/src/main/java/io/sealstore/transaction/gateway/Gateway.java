@@ -130,7 +130,7 @@ public final class Gateway {
                   new ReadRouter.ReadOptions(call.session().id, request.priority()),
                   request.selector(),
                   request.keys(),
-                  call::sendReply));
+                  call));
     }
   }
 
@@ -142,10 +142,7 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      startRead(
-          call,
-          request.selector(),
-          () -> router.routeScan(call.session().id, request, call::sendReply));
+      startRead(call, request.selector(), () -> router.routeScan(call.session().id, request, call));
     }
   }
 
@@ -155,9 +152,7 @@ public final class Gateway {
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
       startRead(
-          call,
-          request.selector(),
-          () -> router.routeTableScan(call.session().id, request, call::sendReply));
+          call, request.selector(), () -> router.routeTableScan(call.session().id, request, call));
     }
   }
 
@@ -172,7 +167,7 @@ public final class Gateway {
             true,
             sizeBytes);
     if (call != null) {
-      guardRead(call, () -> feed.readChanges(request, call::sendReply)).run();
+      guardRead(call, () -> feed.readChanges(request, call)).run();
     }
   }
 
@@ -205,7 +200,7 @@ public final class Gateway {
             true,
             request.reads().getSizeBytes());
     if (call != null) {
-      router.routeValidation(call.session().id, request, call::sendReply);
+      router.routeValidation(call.session().id, request, call);
     }
   }
 

@@ -18,10 +18,10 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.TransactionRecord;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +56,14 @@ public final class AdmissionControl {
   }
 
   public final CompletionTracker requests = new CompletionTracker();
+  public final CommitCopies commitCopies = new CommitCopies();
 
   private final Environment environment;
   private final long maxInFlightBytes;
   private final LongSupplier stallNanos;
   private final DiskPressureTracker diskPressure;
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
-  private final Map<Peer, ClientSession> sessions = new LinkedHashMap<>();
+  private final IdentityHashMap<Peer, ClientSession> sessions = new IdentityHashMap<>();
   private final Counter refusalCount;
   private final Counter shedCount;
   private final Counter checkpointRefusalCount;
@@ -214,7 +215,9 @@ public final class AdmissionControl {
     if (!newWeights.equals(weights)) {
       weights = newWeights;
       if (isUrgent) {
-        sessions.values().forEach(this::sendChangedWeights);
+        sessions.values().stream()
+            .sorted(Comparator.comparingLong(session -> session.id))
+            .forEach(this::sendChangedWeights);
       }
     }
   }
@@ -267,10 +270,7 @@ public final class AdmissionControl {
               requestId,
               REQUEST_OVERHEAD_BYTES + requestBytes,
               kind == ClientCall.Kind.LONG_POLL ? null : requests.startRequest(),
-              startMeasurement(kind),
-              /* commitId= */ null,
-              /* deadlineNanos= */ Long.MAX_VALUE,
-              /* replyHandler= */ null);
+              startMeasurement(kind));
       addLoad(call, 1);
       if (!isContinuation) {
         concurrency.recordNewTransaction(/* isAdmitted= */ true);

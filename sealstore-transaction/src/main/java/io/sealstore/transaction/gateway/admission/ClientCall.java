@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway.admission;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.message.ClientMessage;
@@ -15,32 +16,13 @@ import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
-import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An admitted request. Exactly one reply ends it and returns its share of the gateway's memory.
- *
- * @param commitId the transaction whose later copies this call also answers
- * @param replyHandler if not null, this is one step of the request, and its reply goes there
- */
-public record ClientCall(
-    AdmissionControl admission,
-    ClientSession session,
-    Kind kind,
-    long requestId,
-    long sizeBytes,
-    CompletionTracker.@Nullable Cohort cohort,
-    LatencySampler.@Nullable Measurement measurement,
-    @Nullable TransactionId commitId,
-    long deadlineNanos,
-    @Nullable Consumer<ClientMessage> replyHandler) {
-  /** Appending a smaller commit again costs little. */
-  private static final long MIN_LARGE_COMMIT_BYTES = 256 << 10;
-
-  private static final Outcome NO_VERDICT = new Outcome(Verdict.UNKNOWN, 0, 0);
+/** An admitted request. Exactly one reply ends it and returns its share of the gateway's memory. */
+public final class ClientCall implements Consumer<ClientMessage> {
+  static final Outcome NO_VERDICT = new Outcome(Verdict.UNKNOWN, 0, 0);
 
   /** What a request waits for. */
   public enum Kind {
@@ -54,55 +36,83 @@ public record ClientCall(
     LONG_POLL
   }
 
-  /** Returns this call as that of {@code request}. It replaces this instance. */
-  public ClientCall startCommit(CommitRequest request, long nowNanos) {
-    TransactionRecord transaction = request.transaction();
-    TransactionId id =
-        !transaction.isCancellation() && session.tryAddCommit(transaction.id())
-            ? transaction.id()
-            : null;
-    long timeoutNanos =
-        Math.clamp(MILLISECONDS.toNanos(request.remainingMillis()), 0, Long.MAX_VALUE / 2);
-    return new ClientCall(
-        admission,
-        session,
-        kind,
-        requestId,
-        sizeBytes,
-        cohort,
-        measurement,
-        id,
-        nowNanos + timeoutNanos,
-        replyHandler);
+  /** Assigned by {@link CommitCopies}. */
+  long commitSequence;
+
+  private final AdmissionControl admission;
+  private final ClientSession session;
+  private final Kind kind;
+  private final long requestId;
+  private final long sizeBytes;
+  private final CompletionTracker.@Nullable Cohort cohort;
+  private final LatencySampler.@Nullable Measurement measurement;
+
+  /** The transaction whose later copies this call also answers. */
+  private @Nullable TransactionId commitId;
+
+  /** If not null, this is one step of the request, and its reply goes there. */
+  private @Nullable Consumer<ClientMessage> replyHandler;
+
+  private long deadlineNanos = Long.MAX_VALUE;
+
+  ClientCall(
+      AdmissionControl admission,
+      ClientSession session,
+      Kind kind,
+      long requestId,
+      long sizeBytes,
+      CompletionTracker.@Nullable Cohort cohort,
+      LatencySampler.@Nullable Measurement measurement) {
+    this.admission = admission;
+    this.session = session;
+    this.kind = kind;
+    this.requestId = requestId;
+    this.sizeBytes = sizeBytes;
+    this.cohort = cohort;
+    this.measurement = measurement;
   }
 
-  public ClientCall withDeadline(long newDeadlineNanos) {
-    return new ClientCall(
-        admission,
-        session,
-        kind,
-        requestId,
-        sizeBytes,
-        cohort,
-        measurement,
-        commitId,
-        newDeadlineNanos,
-        replyHandler);
+  public AdmissionControl admission() {
+    return admission;
+  }
+
+  public ClientSession session() {
+    return session;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public long requestId() {
+    return requestId;
+  }
+
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Makes this the call of {@code request}. */
+  public void startCommit(CommitRequest request, long nowNanos) {
+    deadlineNanos =
+        nowNanos
+            + Math.clamp(MILLISECONDS.toNanos(request.remainingMillis()), 0, Long.MAX_VALUE / 2);
+    if (!request.transaction().isCancellation()) {
+      commitId = request.transaction().id();
+      admission.commitCopies.addCommit(this);
+    }
+  }
+
+  public void setDeadline(long newDeadlineNanos) {
+    deadlineNanos = newDeadlineNanos;
   }
 
   /** Returns a step of this request, whose reply does not end it. */
   public ClientCall createStep(Consumer<ClientMessage> onReply) {
-    return new ClientCall(
-        admission,
-        session,
-        kind,
-        requestId,
-        sizeBytes,
-        cohort,
-        measurement,
-        commitId,
-        deadlineNanos,
-        onReply);
+    var step = new ClientCall(admission, session, kind, requestId, sizeBytes, null, null);
+    step.deadlineNanos = deadlineNanos;
+    step.replyHandler = onReply;
+    return step;
   }
 
   /** Returns whether the client no longer waits for the reply. */
@@ -117,6 +127,12 @@ public record ClientCall(
 
   public void sendOutcome(Outcome outcome, boolean isFromLog) {
     finishCall(new CommitReply(requestId, outcome, isFromLog));
+  }
+
+  /** The same as {@link #sendReply}. */
+  @Override
+  public void accept(ClientMessage reply) {
+    sendReply(reply);
   }
 
   /** Sends {@code reply} under the client's request id. */
@@ -155,6 +171,10 @@ public record ClientCall(
         });
   }
 
+  TransactionId getCommitId() {
+    return requireNonNull(commitId);
+  }
+
   private void finishCall(ClientMessage reply) {
     if (replyHandler != null) {
       replyHandler.accept(reply);
@@ -172,21 +192,8 @@ public record ClientCall(
     } else {
       session.client.send(reply);
     }
-    if (commitId != null
-        && sizeBytes >= MIN_LARGE_COMMIT_BYTES
-        && reply instanceof CommitReply decided
-        && decided.outcome().verdict() == Verdict.COMMITTED) {
-      session.recordOutcome(commitId, decided.outcome());
-    }
-    Long copyRequestId = commitId == null ? null : session.removeCommit(commitId);
-    if (copyRequestId != null) {
-      // Any other answer depends on when the request arrived, so the client must send it again.
-      session.client.send(
-          reply instanceof CommitReply decided
-                  && decided.isFromLog()
-                  && decided.mismatches().isEmpty()
-              ? new CommitReply(copyRequestId, decided.outcome(), /* isFromLog= */ true)
-              : new CommitReply(copyRequestId, NO_VERDICT, /* isFromLog= */ false));
+    if (commitId != null) {
+      admission.commitCopies.finishCommit(this, reply);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.sealstore.transaction.gateway.admission;
 
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage;
-import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
@@ -10,10 +9,8 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +28,7 @@ public final class ClientSession {
   private static final long READ_WINDOW_BYTES = 4 << 20;
   private static final long INITIAL_REPLY_BYTES = READ_WINDOW_BYTES / 8;
   private static final int REPLY_SIZE_SAMPLES = 8;
-  private static final long NO_COPY = 0;
+
   private static final int MAX_RECENT_OUTCOME_COUNT = 32;
 
   private record WaitingRead(ClientCall call, Runnable read, long deadlineNanos) {}
@@ -56,9 +53,6 @@ public final class ClientSession {
 
   private final Environment environment;
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>(0);
-
-  /** For each commit in flight, the request id of its latest copy, or {@link #NO_COPY}. */
-  private final Map<TransactionId, Long> copyRequestIds = new HashMap<>();
 
   /** The log's verdicts of the last large commits, whose replies may have crossed a copy. */
   private final SequencedMap<TransactionId, Outcome> recentOutcomes = new LinkedHashMap<>();
@@ -89,19 +83,8 @@ public final class ClientSession {
     return isNew;
   }
 
-  /** Returns false if a commit of {@code id} is already in flight. */
-  boolean tryAddCommit(TransactionId id) {
-    return copyRequestIds.putIfAbsent(id, NO_COPY) == null;
-  }
-
-  /** Answers {@code requestId} from an earlier copy of {@code id}, now or when that ends. */
-  public boolean tryAddCopy(TransactionId id, long requestId) {
-    Outcome outcome = recentOutcomes.get(id);
-    if (outcome != null) {
-      client.send(new CommitReply(requestId, outcome, /* isFromLog= */ true));
-      return true;
-    }
-    return copyRequestIds.replace(id, requestId) != null;
+  @Nullable Outcome findRecentOutcome(TransactionId id) {
+    return recentOutcomes.get(id);
   }
 
   void recordOutcome(TransactionId id, Outcome outcome) {
@@ -109,14 +92,6 @@ public final class ClientSession {
     if (recentOutcomes.size() > MAX_RECENT_OUTCOME_COUNT) {
       recentOutcomes.pollFirstEntry();
     }
-  }
-
-  /**
-   * Returns the request id of the latest copy, if any. The client has given up the earlier ones.
-   */
-  @Nullable Long removeCommit(TransactionId id) {
-    Long requestId = copyRequestIds.remove(id);
-    return requestId == null || requestId == NO_COPY ? null : requestId;
   }
 
   boolean isClosed() {

@@ -138,8 +138,7 @@ public final class CommitBatcher {
    */
   void addCommit(ClientCall call, Submission submission, PendingCommit.OutcomeHandler handler) {
     var commit = new PendingCommit(call, submission, handler);
-    TransactionRecord record = submission.transaction();
-    if (record.dependsOnTime() || record.hasTimeToLive()) {
+    if (commit.dependsOnTime || commit.hasTimeToLive) {
       barrier.requestBarrier(
           _ -> startTimedCommit(commit), () -> call.sendReply(ReadRouter.BARRIER_TIMEOUT));
     } else {
@@ -207,7 +206,7 @@ public final class CommitBatcher {
   }
 
   private void submitCommit(PendingCommit commit) {
-    commit.arrivalNanos = environment.getNanoTime();
+    commit.arrivalNanos = environment.getEventNanoTime();
     commit.cohort = appends.startRequest();
     if (unansweredCount++ == 0) {
       lastProgressNanos = commit.arrivalNanos;
@@ -268,7 +267,7 @@ public final class CommitBatcher {
     while (!queue.isEmpty()
         && commits.size() < Position.MAX_RECORDS_PER_ENTRY
         && freeBytes > 0
-        && (isClockCurrent || !queue.getFirst().getRecord().dependsOnTime())) {
+        && (isClockCurrent || !queue.getFirst().dependsOnTime)) {
       PendingCommit commit = queue.removeFirst();
       backlog.recordDequeue(commit.call.sizeBytes());
       if (!tryDropCommit(commit, nowNanos)) {
@@ -280,7 +279,7 @@ public final class CommitBatcher {
   }
 
   private boolean hasRecentStamp(PendingCommit commit) {
-    return !commit.getRecord().dependsOnTime() || clock.isCurrent();
+    return !commit.dependsOnTime || clock.isCurrent();
   }
 
   private boolean tryDropCommit(PendingCommit commit, long nowNanos) {

@@ -1,16 +1,16 @@
 package io.sealstore.transaction.gateway.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
-import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.RetryRead;
-import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.gateway.admission.AdmissionControl;
 import io.sealstore.transaction.gateway.admission.ClientCall;
@@ -18,6 +18,8 @@ import io.sealstore.transaction.gateway.admission.ClientCall.Kind;
 import io.sealstore.transaction.gateway.admission.ClientSession;
 import io.sealstore.transaction.gateway.read.ReadContext;
 import io.sealstore.transaction.gateway.read.ReadRouter;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the requests that write, and starts the first step of each. */
@@ -30,7 +32,7 @@ public final class CommitService {
   private final OwnRecords ownRecords;
   private final Purger purger;
   private final ConditionChecker conditionChecker;
-  private final ConflictReader conflictReader;
+  private final Map<RetryRead, CommitReplier> repliers = new EnumMap<>(RetryRead.class);
 
   public CommitService(
       NodeContext context,
@@ -48,7 +50,9 @@ public final class CommitService {
     this.purger = new Purger(environment, admission, diskPressure, router, ownRecords);
     this.conditionChecker =
         new ConditionChecker(environment, router, reads.barrier(), batcher, purger);
-    this.conflictReader = new ConflictReader(router);
+    for (RetryRead retryRead : RetryRead.values()) {
+      repliers.put(retryRead, new CommitReplier(router, retryRead));
+    }
     var pins = new PinWriter(environment, reads.readers(), reads.clock(), ownRecords);
     batcher.setVerdictListener(pins::endUnusedPin);
     new ReservationRelay(context, admission, pins).addHandlers();
@@ -69,10 +73,11 @@ public final class CommitService {
               "only the cluster purges and pins records"));
       return;
     }
-    // A client resends a slow commit. Appending each copy would multiply the load of a slow log.
+
     if (request.isResubmission()
         && !request.transaction().isCancellation()
-        && session.tryAddCopy(request.transaction().id(), request.requestId())) {
+        && admission.commitCopies.tryAddCopy(
+            session, request.transaction().id(), request.requestId())) {
       return;
     }
     // Only the log can answer a resubmission, and refusing it would leave its outcome unknown.
@@ -99,7 +104,8 @@ public final class CommitService {
     if (call == null) {
       return;
     }
-    runCommit(call.startCommit(request, environment.getNanoTime()), request);
+    call.startCommit(request, environment.getEventNanoTime());
+    runCommit(call, request);
   }
 
   private void runCommit(ClientCall call, CommitRequest request) {
@@ -114,7 +120,7 @@ public final class CommitService {
   }
 
   private void appendRecord(ClientCall call, CommitRequest request) {
-    RetryRead retryRead = request.retryRead();
+
     batcher.addCommit(
         call,
         new Submission(
@@ -122,14 +128,7 @@ public final class CommitService {
             request.isResubmission(),
             request.priority(),
             request.contention()),
-        (commit, outcome, isFromLog) -> {
-          if (outcome.verdict() == Verdict.COMMITTED && commit.hasLiveExpiringWrites()) {
-            call.sendReply(
-                CommitReply.ofExpiringWrites(call.requestId(), outcome, commit.expiryBaseMillis));
-          } else {
-            conflictReader.sendOutcome(call, commit.submission, retryRead, outcome, isFromLog);
-          }
-        });
+        requireNonNull(repliers.get(request.retryRead())));
   }
 
   /** Returns null if the disks, the readers and the queue have space for {@code request}. */

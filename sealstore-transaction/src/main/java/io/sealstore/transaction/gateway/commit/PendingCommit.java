@@ -18,6 +18,10 @@ final class PendingCommit {
   final ClientCall call;
   final OutcomeHandler handler;
 
+  // These are the same in every copy, and spare each later step the cache misses of the record.
+  final boolean dependsOnTime;
+  final boolean hasTimeToLive;
+
   /** The next copy, or the last one. */
   Submission submission;
 
@@ -42,6 +46,8 @@ final class PendingCommit {
     this.call = call;
     this.submission = submission;
     this.handler = handler;
+    this.dependsOnTime = getRecord().dependsOnTime();
+    this.hasTimeToLive = getRecord().hasTimeToLive();
   }
 
   TransactionRecord getRecord() {
@@ -54,7 +60,7 @@ final class PendingCommit {
    * that of a copy with another stamp.
    */
   boolean hasLiveExpiringWrites() {
-    return getRecord().hasTimeToLive()
+    return hasTimeToLive
         && !submission.isResubmission()
         && logTimeMillis - expiryBaseMillis < getRecord().getMinTimeToLiveMillis();
   }

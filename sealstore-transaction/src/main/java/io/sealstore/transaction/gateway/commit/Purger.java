@@ -78,10 +78,8 @@ final class Purger {
                 .mapToLong(key -> 2L * Long.BYTES + key.getEncoded().length)
                 .sum());
     if (call != null) {
-      appendPurge(
-          call.withDeadline(environment.getNanoTime() + Timing.LOSS_TIMEOUT_NANOS),
-          request.snapshot(),
-          request.keys());
+      call.setDeadline(environment.getNanoTime() + Timing.LOSS_TIMEOUT_NANOS);
+      appendPurge(call, request.snapshot(), request.keys());
     }
   }
 

@@ -71,7 +71,7 @@ public final class BarrierClock {
   }
 
   private boolean hasRoundWithin(long ageNanos) {
-    return environment.getNanoTime() - roundEndNanos < ageNanos && !hasPaused();
+    return environment.getEventNanoTime() - roundEndNanos < ageNanos && !hasPaused();
   }
 
   /** Returns whether the replicas' clocks differ by too much for a commit time. */
@@ -100,7 +100,7 @@ public final class BarrierClock {
 
   /** A commit time must not be in the future, so both local clocks must show the round's age. */
   private long getConfirmedAgeMillis() {
-    long wallClockAgeMillis = environment.getWallClockMillis() - roundEndWallClockMillis;
+    long wallClockAgeMillis = environment.getEventWallClockMillis() - roundEndWallClockMillis;
     return hasPaused() ? 0 : Math.min(getAgeMillis(roundEndNanos), wallClockAgeMillis);
   }
 
@@ -112,15 +112,15 @@ public final class BarrierClock {
 
   /** A suspension of the host can stop the monotonic clock. */
   private boolean isCheckLate() {
-    return environment.getNanoTime() - checkNanos > Timing.MAX_LAG_NANOS
-        || environment.getWallClockMillis() - checkWallClockMillis > MAX_LAG_MILLIS;
+    return environment.getEventNanoTime() - checkNanos > Timing.MAX_LAG_NANOS
+        || environment.getEventWallClockMillis() - checkWallClockMillis > MAX_LAG_MILLIS;
   }
 
   private void startRound() {
-    long startNanos = environment.getNanoTime();
+    long startNanos = environment.getEventNanoTime();
     pauseEndNanos = isCheckLate() ? startNanos : pauseEndNanos;
     checkNanos = startNanos;
-    checkWallClockMillis = environment.getWallClockMillis();
+    checkWallClockMillis = environment.getEventWallClockMillis();
     barrier.requestBarrier(_ -> finishRound(startNanos), /* onTimeout= */ () -> {});
   }
 

@@ -43,10 +43,10 @@ final class ComparisonRead extends ShardedRead<Condition> {
     List<Mismatch> mismatches = new ArrayList<>();
     ReadTime time = ReadTime.NONE;
     for (Part part : parts) {
-      var comparison = (CompareReply) part.reply();
+      var comparison = (CompareReply) part.getReply();
       time = time.mergeTime(comparison.time());
       for (Mismatch mismatch : comparison.mismatches()) {
-        mismatches.add(mismatch.withIndex(part.indexes().getInt(mismatch.index())));
+        mismatches.add(mismatch.withIndex(part.indexes.getInt(mismatch.index())));
       }
     }
     mismatches.sort(Comparator.comparingInt(Mismatch::index));

@@ -33,6 +33,7 @@ final class KeyRead extends ShardedRead<Key> {
   private static final long NO_OFFSET = -1;
 
   private boolean hasEarlyRead;
+  private boolean hasCheckedEarlyReply;
   private @Nullable ClientMessage earlyReply;
   private long barrierOffset = NO_OFFSET;
   private long lastWriteOffset;
@@ -55,7 +56,7 @@ final class KeyRead extends ShardedRead<Key> {
   public void handleKeysSent() {
     if (!hasEarlyRead) {
       hasEarlyRead = true;
-      sendRead(getSelector().toAtLeast(0), this::handleEarlyReply);
+      sendFreshRead();
     }
   }
 
@@ -69,7 +70,18 @@ final class KeyRead extends ShardedRead<Key> {
     this.barrierOffset = offset;
     this.lastWriteOffset = lastWriteOffset;
     if (earlyReply != null) {
-      handleEarlyReply(earlyReply);
+      checkEarlyReply(earlyReply);
+    }
+  }
+
+  @Override
+  void handleReply(ClientMessage reply) {
+    if (!hasEarlyRead || hasCheckedEarlyReply) {
+      super.handleReply(reply);
+    } else if (barrierOffset == NO_OFFSET) {
+      earlyReply = reply;
+    } else {
+      checkEarlyReply(reply);
     }
   }
 
@@ -90,11 +102,11 @@ final class KeyRead extends ShardedRead<Key> {
     long valueBytes = 0;
     ReadTime time = ReadTime.NONE;
     for (Part part : parts) {
-      var read = (ReadReply) part.reply();
+      var read = (ReadReply) part.getReply();
       time = time.mergeTime(read.time());
       int replyIndex = 0;
       for (VersionedValue value : read.values()) {
-        values[part.indexes().getInt(replyIndex++)] =
+        values[part.indexes.getInt(replyIndex++)] =
             valueBytes < MAX_REPLY_BYTES ? value : VersionedValue.OMITTED;
         valueBytes += value.value().length;
       }
@@ -102,17 +114,16 @@ final class KeyRead extends ShardedRead<Key> {
     return new ReadReply(0, snapshot, Arrays.asList(values), time);
   }
 
-  private void handleEarlyReply(ClientMessage reply) {
-    if (barrierOffset == NO_OFFSET) {
-      earlyReply = reply;
-    } else if (reply instanceof ReadReply read && isCurrent(read)) {
+  private void checkEarlyReply(ClientMessage reply) {
+    hasCheckedEarlyReply = true;
+    if (reply instanceof ReadReply read && isCurrent(read)) {
       long snapshot = Math.max(read.snapshot(), Position.getSnapshotAt(barrierOffset));
-      accept(new ReadReply(0, snapshot, read.values(), read.time()));
+      super.handleReply(new ReadReply(0, snapshot, read.values(), read.time()));
     } else if (reply instanceof Refusal refusal && isIndependentOfSnapshot(refusal)) {
-      accept(refusal);
+      super.handleReply(refusal);
     } else {
       context.repeatedReadCount().increment();
-      sendRead(getSelector(), this);
+      sendFreshRead();
     }
   }
 

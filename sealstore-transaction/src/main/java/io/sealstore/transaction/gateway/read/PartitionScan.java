@@ -19,7 +19,7 @@ final class PartitionScan extends SnapshotRead {
   }
 
   @Override
-  void sendRead(SnapshotSelector selector, Consumer<ClientMessage> onReply) {
+  void sendRead(SnapshotSelector selector) {
     long requestId = createRequestId();
     var request =
         new ScanRequest(
@@ -33,9 +33,6 @@ final class PartitionScan extends SnapshotRead {
     context
         .calls()
         .startCall(
-            context.getShard(scan.partition()),
-            requestId,
-            new ShardScan(sessionId, request),
-            onReply);
+            context.getShard(scan.partition()), requestId, new ShardScan(sessionId, request), this);
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway.read;
 
+import io.sealstore.log.SequenceMap;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
@@ -20,7 +21,6 @@ import io.sealstore.protocol.runtime.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The requests in flight to readers. A request moves to another replica if its reader fails, stays
@@ -33,34 +33,10 @@ public final class ReaderCalls {
    */
   private static final long MIN_WAIT_NANOS = 3 * Timing.TICK_NANOS;
 
-  private final class Call {
-    final long requestId;
-    final ReaderMessage message;
-    final BucketRange buckets;
-    final Consumer<ClientMessage> onReply;
-    RemoteReader reader;
-    List<RemoteReader> refusingReaders = List.of();
-    final long startNanos = clock.getTickNanos();
-    long sendNanos = startNanos;
-
-    Call(
-        long requestId,
-        ReaderMessage message,
-        BucketRange buckets,
-        Consumer<ClientMessage> onReply,
-        RemoteReader reader) {
-      this.requestId = requestId;
-      this.message = message;
-      this.buckets = buckets;
-      this.onReply = onReply;
-      this.reader = reader;
-    }
-  }
-
   private final Tracer tracer;
   private final PauseAwareClock clock;
   private final ReaderPool readers;
-  private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
+  private final SequenceMap<ReaderCall> calls = new SequenceMap<>();
   private final Counter moveCount;
 
   public ReaderCalls(Environment environment, ReaderPool readers) {
@@ -92,25 +68,55 @@ public final class ReaderCalls {
   /** Sends {@code message} to a reader of {@code shard}, and calls {@code onReply} exactly once. */
   public void startCall(
       int shard, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
-    RemoteReader reader = readers.findReader(shard);
-    if (reader == null || readers.blocksOtherShards(reader)) {
-      onReply.accept(createUnavailableRefusal(readers.getBuckets(shard)));
-    } else {
-      sendCall(new Call(requestId, message, readers.getBuckets(shard), onReply, reader));
-    }
+    startCall(shard, requestId, message, createCall(onReply));
   }
 
   /** Starts at {@code reader}, and moves like any call to another replica of its shard. */
   public void startCall(
       RemoteReader reader, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
-    sendCall(new Call(requestId, message, reader.buckets, onReply, reader));
+    addCall(createCall(onReply), requestId, message, reader.buckets, reader);
   }
 
-  private void sendCall(Call call) {
-    tracer.startStage(TraceStage.READ_CALL, call.requestId);
-    calls.put(call.requestId, call);
-    call.reader.callCount++;
-    call.reader.peer.send(call.message);
+  /** Sends {@code message} to a reader of {@code shard}. {@code call} must not be in flight. */
+  void startCall(int shard, long requestId, ReaderMessage message, ReaderCall call) {
+    RemoteReader reader = readers.findReader(shard);
+    if (reader == null || readers.blocksOtherShards(reader)) {
+      call.handleReply(createUnavailableRefusal(readers.getBuckets(shard)));
+    } else {
+      addCall(call, requestId, message, readers.getBuckets(shard), reader);
+    }
+  }
+
+  private static ReaderCall createCall(Consumer<ClientMessage> onReply) {
+    return new ReaderCall() {
+      @Override
+      void handleReply(ClientMessage reply) {
+        onReply.accept(reply);
+      }
+    };
+  }
+
+  private void addCall(
+      ReaderCall call,
+      long requestId,
+      ReaderMessage message,
+      BucketRange buckets,
+      RemoteReader reader) {
+    call.requestId = requestId;
+    call.message = message;
+    call.buckets = buckets;
+    call.refusingReaders = List.of();
+    call.startNanos = clock.getTickNanos();
+    tracer.startStage(TraceStage.READ_CALL, requestId);
+    calls.put(requestId, call);
+    sendCall(call, reader);
+  }
+
+  private void sendCall(ReaderCall call, RemoteReader reader) {
+    call.reader = reader;
+    call.sendNanos = clock.getTickNanos();
+    reader.callCount++;
+    reader.peer.send(call.message);
   }
 
   private void handleReply(Peer sender, ClientMessage reply, long snapshot) {
@@ -120,7 +126,7 @@ public final class ReaderCalls {
 
   /** A replica that has restarted lacks history that another one may have. */
   private void handleComparison(Peer sender, CompareReply reply) {
-    Call call = calls.get(reply.requestId());
+    ReaderCall call = calls.get(reply.requestId());
     if (call != null
         && reply.mismatches().stream().anyMatch(mismatch -> mismatch.record().isOmitted())
         && (!call.reader.peer.equals(sender)
@@ -131,7 +137,7 @@ public final class ReaderCalls {
   }
 
   private void handleRefusal(Peer sender, Refusal refusal) {
-    Call call = calls.get(refusal.requestId());
+    ReaderCall call = calls.get(refusal.requestId());
     if (call == null || !call.reader.peer.equals(sender)) {
       return;
     }
@@ -145,7 +151,7 @@ public final class ReaderCalls {
   }
 
   /** Excludes the call's reader, and returns whether the call has moved to another one. */
-  private boolean tryOtherReplica(Call call, boolean isUnavailable) {
+  private boolean tryOtherReplica(ReaderCall call, boolean isUnavailable) {
     call.refusingReaders = new ArrayList<>(call.refusingReaders);
     call.refusingReaders.add(call.reader);
     RemoteReader other = readers.findReader(call.buckets, call.refusingReaders);
@@ -156,20 +162,18 @@ public final class ReaderCalls {
     return true;
   }
 
-  private void moveCall(Call call, RemoteReader reader) {
+  private void moveCall(ReaderCall call, RemoteReader reader) {
     moveCount.increment();
     call.reader.callCount--;
-    call.reader = reader;
-    call.sendNanos = clock.getTickNanos();
-    sendCall(call);
+    sendCall(call, reader);
   }
 
   private void finishCall(long requestId, ClientMessage reply) {
-    Call call = calls.remove(requestId);
+    ReaderCall call = calls.remove(requestId);
     if (call != null) {
       tracer.finishStage(TraceStage.READ_CALL, requestId);
       call.reader.callCount--;
-      call.onReply.accept(reply);
+      call.handleReply(reply);
     }
   }
 
@@ -178,7 +182,7 @@ public final class ReaderCalls {
     if (calls.isEmpty()) {
       return;
     }
-    for (Call call : List.copyOf(calls.values())) {
+    for (ReaderCall call : calls.listValues()) {
       RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
       if (best == null
           || readers.blocksOtherShards(best)
@@ -190,7 +194,7 @@ public final class ReaderCalls {
     }
   }
 
-  private boolean isMoveUseful(Call call, RemoteReader best) {
+  private boolean isMoveUseful(ReaderCall call, RemoteReader best) {
     if (!call.reader.buckets.contains(call.buckets)) {
       return true;
     }

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.gateway.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.message.ClientMessage;
@@ -12,19 +14,16 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read of items, which are keys or conditions, in any number of shards and at one snapshot (rule
  * 8).
  */
 abstract class ShardedRead<T> extends SnapshotRead {
-  /** The reply of one shard, and for each of its items the index in the whole read. */
-  record Part(IntArrayList indexes, ClientMessage reply) {}
-
   private static final int SEVERAL_SHARDS = -1;
 
   final ReadRouter.ReadOptions options;
@@ -50,14 +49,14 @@ abstract class ShardedRead<T> extends SnapshotRead {
   abstract ClientMessage mergeParts(long snapshot, List<Part> parts);
 
   @Override
-  final void sendRead(SnapshotSelector selector, Consumer<ClientMessage> onReply) {
+  final void sendRead(SnapshotSelector selector) {
     int shard = findCommonShard();
     if (shard != SEVERAL_SHARDS) {
-      callShard(shard, selector, items, onReply);
+      callShard(shard, selector, items, this);
     } else if (selector.mode() == Mode.EXACT) {
-      splitRead(selector, onReply);
+      new Split(selector).sendParts();
     } else {
-      selectCommonSnapshot(selector, onReply);
+      selectCommonSnapshot(selector);
     }
   }
 
@@ -75,20 +74,20 @@ abstract class ShardedRead<T> extends SnapshotRead {
   }
 
   private void callShard(
-      int shard, SnapshotSelector selector, List<T> shardItems, Consumer<ClientMessage> onReply) {
+      int shard, SnapshotSelector selector, List<T> shardItems, ReaderCall call) {
     long requestId = createRequestId();
     context
         .calls()
-        .startCall(shard, requestId, createMessage(requestId, selector, shardItems), onReply);
+        .startCall(shard, requestId, createMessage(requestId, selector, shardItems), call);
   }
 
-  private void selectCommonSnapshot(SnapshotSelector selector, Consumer<ClientMessage> onReply) {
+  private void selectCommonSnapshot(SnapshotSelector selector) {
     long snapshot =
         Math.max(
             context.readers().getNewestSnapshot(),
             Position.getSnapshotAt(Position.getOffset(selector.position())));
     if (selector.preferredPosition() <= snapshot) {
-      splitRead(selector.toExact(snapshot), onReply);
+      new Split(selector.toExact(snapshot)).sendParts();
       return;
     }
     // The preferred position may never be released. A reader waits for it for a bounded time.
@@ -103,53 +102,72 @@ abstract class ShardedRead<T> extends SnapshotRead {
                 new ReadRequest(requestId, options.priority(), selector, List.of())),
             reply -> {
               if (reply instanceof ReadReply read) {
-                splitRead(selector.toExact(read.snapshot()), onReply);
+                new Split(selector.toExact(read.snapshot())).sendParts();
               } else {
-                onReply.accept(reply);
+                handleReply(reply);
               }
             });
   }
 
-  private void splitRead(SnapshotSelector exact, Consumer<ClientMessage> onReply) {
-    SortedMap<Integer, IntArrayList> indexesByShard = new TreeMap<>();
-    for (int index = 0; index < items.size(); index++) {
-      indexesByShard
-          .computeIfAbsent(context.getShard(getKey(items.get(index))), _ -> new IntArrayList())
-          .addInt(index);
+  /** The items of one shard. */
+  final class Part extends ReaderCall {
+    /** For each item of this part, its index in the whole read. */
+    final IntArrayList indexes = new IntArrayList();
+
+    private final Split split;
+    private final List<T> shardItems = new ArrayList<>();
+    private @Nullable ClientMessage reply;
+
+    private Part(Split split) {
+      this.split = split;
     }
-    var collector = new PartCollector(indexesByShard.size(), exact.position(), onReply);
-    indexesByShard.forEach((shard, indexes) -> {
-      List<T> shardItems = new ArrayList<>(indexes.size());
-      indexes.forEachInt(index -> shardItems.add(items.get(index)));
-      callShard(shard, exact, shardItems, reply -> collector.addPart(new Part(indexes, reply)));
-    });
+
+    ClientMessage getReply() {
+      return requireNonNull(reply);
+    }
+
+    @Override
+    void handleReply(ClientMessage shardReply) {
+      reply = shardReply;
+      split.addReply(this);
+    }
   }
 
-  /** Passes on the first refusal, or else the merged parts. */
-  private final class PartCollector {
-    private final int partCount;
-    private final long snapshot;
-    private final Consumer<ClientMessage> onReply;
+  /** A read of several shards. It passes on the first refusal, or else the merged parts. */
+  private final class Split {
+    private final SnapshotSelector exact;
     private final List<Part> parts = new ArrayList<>();
+    private int partCount;
     private boolean isFinished;
 
-    PartCollector(int partCount, long snapshot, Consumer<ClientMessage> onReply) {
-      this.partCount = partCount;
-      this.snapshot = snapshot;
-      this.onReply = onReply;
+    Split(SnapshotSelector exact) {
+      this.exact = exact;
     }
 
-    void addPart(Part part) {
+    void sendParts() {
+      var partsByShard = new Int2ObjectHashMap<Part>();
+      for (int index = 0; index < items.size(); index++) {
+        T item = items.get(index);
+        Part part =
+            partsByShard.computeIfAbsent(context.getShard(getKey(item)), (int _) -> new Part(this));
+        part.indexes.addInt(index);
+        part.shardItems.add(item);
+      }
+      partCount = partsByShard.size();
+      partsByShard.forEachInt((shard, part) -> callShard(shard, exact, part.shardItems, part));
+    }
+
+    void addReply(Part part) {
       if (isFinished) {
         return;
       }
       parts.add(part);
-      if (part.reply() instanceof Refusal) {
+      if (part.reply instanceof Refusal refusal) {
         isFinished = true;
-        onReply.accept(part.reply());
+        handleReply(refusal);
       } else if (parts.size() == partCount) {
         isFinished = true;
-        onReply.accept(mergeParts(snapshot, parts));
+        handleReply(mergeParts(exact.position(), parts));
       }
     }
   }

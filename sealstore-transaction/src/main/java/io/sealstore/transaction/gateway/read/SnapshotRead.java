@@ -19,17 +19,21 @@ import java.util.function.Consumer;
  * (rule 13). If the disks refuse the tick, it returns that record, because a delayed commit may
  * still depend on it.
  */
-abstract class SnapshotRead implements ReadBarrier.Caller, Consumer<ClientMessage> {
+abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
   private static final Refusal EXPIRED =
       new Refusal(0, Refusal.Reason.SNAPSHOT_TOO_OLD, "a record of the snapshot has expired");
 
   final ReadContext context;
   private final Consumer<ClientMessage> onReply;
 
-  /** Its mode is {@link Mode#FRESH} until the barrier has answered. */
-  private SnapshotSelector selector;
+  private final SnapshotSelector selector;
 
+  /** The snapshot of the barrier, or 0. */
+  private long barrierSnapshot;
+
+  /** The time of the selector, until the read replaces it by one that has passed. */
   private long passedMillis;
+
   private boolean hasAwaitedTick;
 
   /** The id of the first call to a reader, which joins its spans with the barrier's. */
@@ -38,11 +42,15 @@ abstract class SnapshotRead implements ReadBarrier.Caller, Consumer<ClientMessag
   SnapshotRead(ReadContext context, SnapshotSelector selector, Consumer<ClientMessage> onReply) {
     this.context = context;
     this.selector = selector;
+    this.passedMillis = selector.passedMillis();
     this.onReply = onReply;
   }
 
-  /** Sends this read to the readers. The mode of {@code resolved} is not {@link Mode#FRESH}. */
-  abstract void sendRead(SnapshotSelector resolved, Consumer<ClientMessage> onReaderReply);
+  /**
+   * Sends this read to the readers, whose reply goes to {@link #handleReply}. The mode of {@code
+   * resolved} is not {@link Mode#FRESH}.
+   */
+  abstract void sendRead(SnapshotSelector resolved);
 
   final void startRead() {
     if (selector.mode() == Mode.FRESH) {
@@ -51,17 +59,16 @@ abstract class SnapshotRead implements ReadBarrier.Caller, Consumer<ClientMessag
       context.barrier().addCaller(this);
       return;
     }
-    passedMillis = selector.passedMillis();
     if (passedMillis <= 0) {
       passedMillis = context.clock().isCurrent() ? context.clock().getPassedMillis() : 0;
     }
-    sendRead(selector, this);
+    sendRead(selector);
   }
 
   @Override
   public void handleBarrier(long offset, long lastWriteOffset) {
     acceptBarrier(offset);
-    sendRead(selector, this);
+    sendFreshRead();
   }
 
   @Override
@@ -69,9 +76,8 @@ abstract class SnapshotRead implements ReadBarrier.Caller, Consumer<ClientMessag
     onReply.accept(ReadRouter.BARRIER_TIMEOUT);
   }
 
-  /** Takes the readers' reply at the current selector. */
   @Override
-  public final void accept(ClientMessage reply) {
+  void handleReply(ClientMessage reply) {
     ReadTime time = getTime(reply).withPassedMillis(passedMillis);
     ClientMessage result = replaceTime(reply, time);
     if (hasAwaitedTick || !time.isOverdue(time.validUntilMillis())) {
@@ -91,13 +97,14 @@ abstract class SnapshotRead implements ReadBarrier.Caller, Consumer<ClientMessag
                         : refusal.withPassedMillis(passedMillis)));
   }
 
-  final SnapshotSelector getSelector() {
-    return selector;
+  /** Reads at or after the barrier, or at any snapshot if that has not answered yet. */
+  final void sendFreshRead() {
+    sendRead(selector.toAtLeast(barrierSnapshot));
   }
 
   final void acceptBarrier(long offset) {
-    passedMillis = context.limitToRound(selector.passedMillis());
-    selector = selector.toAtLeast(Position.getSnapshotAt(offset));
+    passedMillis = context.limitToRound(passedMillis);
+    barrierSnapshot = Position.getSnapshotAt(offset);
   }
 
   /** Returns the id for a call to a reader. */
@@ -115,7 +122,7 @@ abstract class SnapshotRead implements ReadBarrier.Caller, Consumer<ClientMessag
     if (selector.mode() == Mode.EXACT) {
       onReply.accept(EXPIRED);
     } else {
-      sendRead(selector.toAtLeast(tickSnapshot), this);
+      sendRead(selector.toAtLeast(Math.max(barrierSnapshot, tickSnapshot)));
     }
   }
 

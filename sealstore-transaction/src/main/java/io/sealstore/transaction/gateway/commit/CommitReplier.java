@@ -2,7 +2,6 @@ package io.sealstore.transaction.gateway.commit;
 
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -14,30 +13,44 @@ import io.sealstore.transaction.gateway.admission.ClientCall;
 import io.sealstore.transaction.gateway.read.ReadRouter;
 import java.util.List;
 
-/** Runs the {@link RetryRead} of a commit: the read that its client would send next. */
-final class ConflictReader {
+/**
+ * Sends a client the outcome of its commit. After a conflict it first runs the {@link RetryRead}:
+ * the read that the client would send next.
+ */
+final class CommitReplier implements PendingCommit.OutcomeHandler {
   private final ReadRouter router;
+  private final RetryRead retryRead;
 
-  ConflictReader(ReadRouter router) {
+  CommitReplier(ReadRouter router, RetryRead retryRead) {
     this.router = router;
+    this.retryRead = retryRead;
   }
 
-  /** Answers {@code call} with {@code outcome}, and with values if they are due and available. */
-  void sendOutcome(
-      ClientCall call,
-      Submission submission,
-      RetryRead retryRead,
-      Outcome outcome,
-      boolean isFromLog) {
-    TransactionRecord record = submission.transaction();
-    // After a reservation the client waits for its turn, so values would be stale.
-    if (outcome.verdict() != Verdict.CONFLICT
-        || retryRead == RetryRead.NONE
-        || outcome.isReserved()
-        || record.getSizeBytes() > RetryRead.MAX_TRANSACTION_BYTES) {
+  @Override
+  public void handleOutcome(PendingCommit commit, Outcome outcome, boolean isFromLog) {
+    ClientCall call = commit.call;
+    if (outcome.verdict() == Verdict.COMMITTED && commit.hasLiveExpiringWrites()) {
+      call.sendReply(
+          CommitReply.ofExpiringWrites(call.requestId(), outcome, commit.expiryBaseMillis));
+    } else if (needsValues(commit, outcome)) {
+      sendValues(call, commit.submission, outcome, isFromLog);
+    } else {
       call.sendOutcome(outcome, isFromLog);
-      return;
     }
+  }
+
+  /** After a reservation the client waits for its turn, so values would be stale. */
+  private boolean needsValues(PendingCommit commit, Outcome outcome) {
+    return outcome.verdict() == Verdict.CONFLICT
+        && retryRead != RetryRead.NONE
+        && !outcome.isReserved()
+        && commit.getRecord().getSizeBytes() <= RetryRead.MAX_TRANSACTION_BYTES;
+  }
+
+  /** Answers {@code call} without the values if they are unavailable. */
+  private void sendValues(
+      ClientCall call, Submission submission, Outcome outcome, boolean isFromLog) {
+    TransactionRecord record = submission.transaction();
     // Only the log's position is certain to be released (rule 9).
     var selector =
         new SnapshotSelector(
@@ -47,7 +60,7 @@ final class ConflictReader {
     router.routeRead(
         new ReadRouter.ReadOptions(call.session().id, submission.priority()),
         selector,
-        record.mutations().stream().map(Mutation::key).toList(),
+        record.listWrittenKeys(),
         reply -> {
           if (reply instanceof ReadReply read) {
             call.sendReply(

@@ -1,0 +1,24 @@
+package io.sealstore.transaction.gateway.read;
+
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ReaderMessage;
+import java.util.List;
+
+/**
+ * One request in flight to a reader, whose fields belong to {@link ReaderCalls}. A read extends
+ * this class, so that its reply has to load only one object. It may start again once it has ended.
+ */
+@SuppressWarnings("NullAway.Init") // The start of each call sets all fields.
+abstract class ReaderCall {
+  long requestId;
+  ReaderMessage message;
+  BucketRange buckets;
+  RemoteReader reader;
+  List<RemoteReader> refusingReaders;
+  long startNanos;
+  long sendNanos;
+
+  /** Takes the only reply of the call, which can be a refusal. */
+  abstract void handleReply(ClientMessage reply);
+}
