@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.MalformedRequestException;
 import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
@@ -245,6 +246,12 @@ abstract class SocketPeer implements Peer {
   final void handleFailure(Channel source, Throwable cause) {
     if (!usesChannel(source)) {
       return;
+    }
+    if (cause instanceof MalformedRequestException malformed && this instanceof InboundPeer) {
+      // Otherwise the client would send it again until its timeout, with an unknown outcome.
+      String detail = String.valueOf(malformed.getMessage());
+      send(new Refusal(malformed.getRequestId(), Refusal.Reason.INVALID_REQUEST, detail));
+      flushOutput();
     }
     if (cause instanceof MalformedDataException
         || cause instanceof HandshakeException

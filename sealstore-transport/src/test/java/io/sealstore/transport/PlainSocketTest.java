@@ -11,13 +11,22 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.VersionRange;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RecordFormat;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transport.HostFixture.RecordingHost;
 import java.io.IOException;
 import java.io.InputStream;
@@ -88,6 +97,26 @@ class PlainSocketTest {
     assertThat(server.writes).isEmpty();
     assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
     fixture.assertServerEchoes(address);
+  }
+
+  @Test
+  void refusesCommitWithWrongHashBeforeClosing() throws Exception {
+    var write = Mutation.ofDelete(Key.of("seats", "A1"));
+    var record =
+        new TransactionRecord(
+            new TransactionId(1, 0, 1), 0, 0, ReadSet.EMPTY, List.of(write), List.of());
+    record.getEncoded()[RecordFormat.FIXED_RECORD_BYTES] ^= 1;
+    byte[] request = encodeMessage(new CommitRequest(7, Priority.NORMAL, false, record, List.of()));
+
+    InputStream input =
+        sendBytes(createPreamble().writeBytes(createFrame(request))).getInputStream();
+
+    input.skipNBytes(createPreamble().readableBytes());
+    var refusal = (Refusal) MessageCodec.readMessage(Unpooled.wrappedBuffer(readFrame(input)));
+    assertThat(refusal.requestId()).isEqualTo(7);
+    assertThat(refusal.reason()).isEqualTo(Refusal.Reason.INVALID_REQUEST);
+    assertThat(refusal.detail()).contains("invalid CommitRequest", "keyHash=");
+    takeNext(server.disconnects);
   }
 
   @Test

@@ -1,7 +1,8 @@
 package io.sealstore.protocol.codec;
 
 /** Bytes that are not an encoding of the expected type. */
-public final class MalformedDataException extends RuntimeException {
+public sealed class MalformedDataException extends RuntimeException
+    permits MalformedRequestException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

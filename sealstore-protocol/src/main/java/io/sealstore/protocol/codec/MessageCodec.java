@@ -1,6 +1,7 @@
 package io.sealstore.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.WireId;
 import java.util.Arrays;
@@ -89,7 +90,16 @@ public final class MessageCodec {
     if (type == null) {
       throw new MalformedDataException("wireId=" + id + " is not a message type");
     }
-    return (Message) RecordCodec.readValue(getCodec(id, type, version), type, input);
+    int startIndex = input.readerIndex();
+    try {
+      return (Message) RecordCodec.readValue(getCodec(id, type, version), type, input);
+    } catch (MalformedDataException e) {
+      // The request id is the first component of every such message.
+      throw ClientMessage.class.isAssignableFrom(type)
+              && input.writerIndex() - startIndex >= Long.BYTES
+          ? new MalformedRequestException(input.getLongLE(startIndex), e)
+          : e;
+    }
   }
 
   private static TypeCodec getCodec(int id, Class<?> type, int version) {
