@@ -9,6 +9,7 @@ import io.sealstore.bench.Workload.Visitor;
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,11 +40,14 @@ public final class Driver {
   private final Violations violations;
   private final long originNanos;
   private final double hotShare;
-  private final List<Session> sessions = new ArrayList<>();
   private final List<Visitor> visitors = new ArrayList<>();
   private final BitSet commitMillis = new BitSet();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private Statistics statistics = new Statistics();
+
+  /** By client, the commits since the measurement started. */
+  private int[] commitCounts = {};
+
   private double meanArrivalGapNanos;
   private LongToDoubleFunction rateFactors = _ -> 1;
   private long firstArrivalNanos;
@@ -92,15 +96,17 @@ public final class Driver {
   }
 
   void addClient(Workload workload, Store.Client client) {
-    sessions.add(new Session(this, client));
-    visitors.add(workload.createVisitor(sessions.getLast()));
+    if (visitors.size() == commitCounts.length) {
+      commitCounts = new int[2 * visitors.size() + 1];
+    }
+    visitors.add(workload.createVisitor(new Session(this, client, visitors.size())));
   }
 
   /** Returns the fewest commits of any client since the previous call. */
   CompletableFuture<Long> takeMinCommitCount() {
     return callOnEventLoop(() -> {
-      long minCount = sessions.stream().mapToLong(session -> session.commitCount).min().orElse(0);
-      sessions.forEach(session -> session.commitCount = 0);
+      long minCount = Arrays.stream(commitCounts, 0, visitors.size()).min().orElse(0);
+      Arrays.fill(commitCounts, 0);
       return minCount;
     });
   }
@@ -161,7 +167,8 @@ public final class Driver {
     hotTransactionCount += latencyClass == LatencyClass.HOT ? 1 : 0;
   }
 
-  void recordCommit(long nowNanos) {
+  void recordCommit(int clientIndex, long nowNanos) {
+    commitCounts[clientIndex]++;
     commitMillis.set((int) NANOSECONDS.toMillis(nowNanos - originNanos));
   }
 

@@ -6,16 +6,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** One measured transaction of a visit. */
-public abstract class Step implements Store.Operation {
-  private final Session session;
-  private final Driver driver;
+public abstract class Step extends Session implements Store.Operation {
   private final LatencyClass latencyClass;
   private long startNanos;
   private long lastReadNanos;
 
   protected Step(Session session, LatencyClass latencyClass) {
-    this.session = session;
-    this.driver = session.getDriver();
+    super(session);
     this.latencyClass = latencyClass;
   }
 
@@ -23,7 +20,7 @@ public abstract class Step implements Store.Operation {
   public final void startStep(long scheduledNanos) {
     startNanos = scheduledNanos;
     driver.countTransaction(latencyClass);
-    submitOperation(session.client);
+    submitOperation(client);
   }
 
   protected void submitOperation(Store.Client client) {
@@ -52,15 +49,14 @@ public abstract class Step implements Store.Operation {
       statistics.recordResult(result, conflictCount, nowNanos - startNanos);
     }
     if (result == Result.COMMITTED) {
-      session.commitCount++;
-      driver.recordCommit(nowNanos);
+      driver.recordCommit(getClientIndex(), nowNanos);
       if (latencyClass == LatencyClass.HOT) {
         statistics.recordHotCommit(nowNanos - lastReadNanos);
       }
     }
     boolean isAnswered = result == Result.COMMITTED || result == Result.DECLINED;
     if (!isAnswered && result != Result.UNKNOWN && isUrgent()) {
-      driver.runAfterBackoff(() -> submitOperation(session.client));
+      driver.runAfterBackoff(() -> submitOperation(client));
       return;
     }
     statistics.recordLatency(latencyClass, isAnswered ? nowNanos - startNanos : Long.MAX_VALUE);

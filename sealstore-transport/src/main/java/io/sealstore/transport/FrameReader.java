@@ -8,6 +8,8 @@ import io.sealstore.protocol.message.ClientMessage.UploadProgress;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Timing;
 import java.io.EOFException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter
     peer.host.clearEventTime();
     while (input.isReadable() && peer.usesChannel(channel)) {
       if (partialFrame == null && Frames.getMissingBytes(input) <= 0) {
-        Frames.readFrame(input, peer.getVersion(), this);
+        readFrame(input);
       } else {
         extendPartialFrame(input);
       }
@@ -96,6 +98,20 @@ final class FrameReader extends ChannelInboundHandlerAdapter
     }
   }
 
+  private void readFrame(ByteBuf input) {
+    Consumer<List<Message>> prefetcher = peer.host.getEnvironment().getPrefetcher();
+    if (prefetcher == null) {
+      Frames.readFrame(input, peer.getVersion(), this);
+      return;
+    }
+    List<Message> messages = new ArrayList<>();
+    Frames.readFrame(input, peer.getVersion(), messages::add);
+    if (messages.size() > 1) {
+      prefetcher.accept(messages);
+    }
+    messages.forEach(this);
+  }
+
   private void extendPartialFrame(ByteBuf input) {
     int previousBytes = getBufferBytes();
     if (partialFrame == null) {
@@ -108,7 +124,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter
       ByteBuf frame = partialFrame;
       partialFrame = null;
       try {
-        Frames.readFrame(frame, peer.getVersion(), this);
+        readFrame(frame);
       } finally {
         frame.release();
       }

@@ -16,9 +16,11 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One booking server. It remembers what it was told, which the audit compares with the store. */
-final class Booker implements Workload.Visitor {
-
+/**
+ * The booking servers of one driver. They remember what they were told, which the audit compares
+ * with the store.
+ */
+final class Booker {
   private static final double PAY_PROBABILITY = 0.7;
   private static final int MAX_PAID_BOOKINGS = 8;
 
@@ -38,32 +40,31 @@ final class Booker implements Workload.Visitor {
   private final Stadium stadium;
   private final OnsaleForm form;
   private final Driver driver;
-  private final Session session;
   private final LongSupplier holdIds;
-  private final BookingQueue paidBookings = new BookingQueue(MAX_PAID_BOOKINGS + 1);
+  private final List<BookingQueue> paidBookingsByClient = new ArrayList<>();
   private final List<Expectation> uncertainBookings = new ArrayList<>();
 
-  Booker(Stadium stadium, OnsaleForm form, Session session, LongSupplier holdIds) {
+  Booker(Stadium stadium, OnsaleForm form, Driver driver, LongSupplier holdIds) {
     this.form = form;
     this.stadium = stadium;
-    this.driver = session.getDriver();
-    this.session = session;
+    this.driver = driver;
     this.holdIds = holdIds;
   }
 
-  @Override
-  public void startVisit(long arrivalNanos) {
-    startBooking(
-        driver.needsHotVisit(), arrivalNanos, nowNanos -> driver.finishVisit(this, nowNanos));
+  Workload.Visitor createVisitor(Session session) {
+    return arrivalNanos -> startBooking(session, driver.needsHotVisit(), arrivalNanos, null);
   }
 
-  void startBooking(boolean isHot, long arrivalNanos, Listener listener) {
+  /** Without a {@code listener}, the booking is a whole visit. */
+  void startBooking(
+      Session session, boolean isHot, long arrivalNanos, @Nullable Listener listener) {
     int[] seats =
         isHot
             ? stadium.drawHotSeats(driver.getRandom())
             : stadium.drawColdSeats(driver.getRandom());
     var booking = new Booking(holdIds.getAsLong(), seats);
     new Transition(
+            session,
             booking,
             booking.listKeys(stadium, Status.FREE),
             Status.FREE,
@@ -76,9 +77,18 @@ final class Booker implements Workload.Visitor {
   /** Returns the bookings that may exist once all visits have ended. */
   List<Expectation> listExpectations() {
     List<Expectation> expectations = new ArrayList<>(uncertainBookings);
-    paidBookings.forEachHoldId(
-        holdId -> expectations.add(new Expectation(holdId, Set.of(Status.PAID))));
+    for (BookingQueue paidBookings : paidBookingsByClient) {
+      paidBookings.forEachHoldId(
+          holdId -> expectations.add(new Expectation(holdId, Set.of(Status.PAID))));
+    }
     return expectations;
+  }
+
+  private BookingQueue getPaidBookings(int clientIndex) {
+    while (paidBookingsByClient.size() <= clientIndex) {
+      paidBookingsByClient.add(new BookingQueue(MAX_PAID_BOOKINGS + 1));
+    }
+    return paidBookingsByClient.get(clientIndex);
   }
 
   /** The audit starts once every expiring hold has expired. */
@@ -87,13 +97,16 @@ final class Booker implements Workload.Visitor {
   }
 
   /** A hold, a payment, a release or a refund. */
-  private final class Transition extends Step {
+  private final class Transition extends Step implements Workload.Visitor {
     private final Booking booking;
     private final Status from;
     private final Status to;
     private final boolean isHot;
     private final List<Key> keys;
-    private final Listener listener;
+    private final @Nullable Listener listener;
+
+    /** {@link #keys} and, once a hold has been written, its key. */
+    private List<Key> writtenKeys;
 
     // The hold was written between these two times, which are set only if it expires.
     private long holdAttemptNanos;
@@ -102,19 +115,33 @@ final class Booker implements Workload.Visitor {
     private boolean isLastAttemptLate;
 
     Transition(
-        Booking booking, List<Key> keys, Status from, Status to, boolean isHot, Listener listener) {
+        Session session,
+        Booking booking,
+        List<Key> keys,
+        Status from,
+        Status to,
+        boolean isHot,
+        @Nullable Listener listener) {
       super(session, isHot ? LatencyClass.HOT : LatencyClass.COLD);
       this.booking = booking;
       this.from = from;
       this.to = to;
       this.isHot = isHot;
       this.keys = keys;
+      this.writtenKeys = keys;
       this.listener = listener;
     }
 
     void startTransition(long scheduledNanos) {
-      listener.handleRequest(booking, to);
+      if (listener != null) {
+        listener.handleRequest(booking, to);
+      }
       startStep(scheduledNanos);
+    }
+
+    @Override
+    public void startVisit(long arrivalNanos) {
+      startBooking(this, driver.needsHotVisit(), arrivalNanos, null);
     }
 
     @Override
@@ -154,7 +181,8 @@ final class Booker implements Workload.Visitor {
 
     private void changeStatus(List<Optional<byte[]>> values, Store.Writes writes) {
       if (booking.isInStatus(from, values)) {
-        booking.writeStatus(from, to, keys, writes, driver.getRandom());
+        writtenKeys = from == Status.FREE ? booking.addHoldKey(keys) : keys;
+        booking.writeStatus(to, writtenKeys, writes, driver.getRandom());
       } else if (!(from == Status.FREE ? belongToOthers(values) : isPaidByOtherCopy(values))) {
         driver.reportViolation(
             "holdId=%x was acknowledged as %s, but its records differ"
@@ -194,15 +222,19 @@ final class Booker implements Workload.Visitor {
           driver.reportViolation(
               "holdId=%x became %s after its expiry".formatted(booking.holdId(), to));
         }
-        listener.handleCommit(booking, to, nowNanos);
+        if (listener != null) {
+          listener.handleCommit(booking, to, nowNanos);
+        }
       }
       Transition next = result == Result.COMMITTED ? chooseNextStep() : null;
-      if (next == null) {
-        listener.handleEnd(nowNanos);
-      } else {
+      if (next != null) {
         next.holdAttemptNanos = holdAttemptNanos;
         next.holdCommitNanos = nowNanos;
         next.startTransition(nowNanos);
+      } else if (listener != null) {
+        listener.handleEnd(nowNanos);
+      } else {
+        driver.finishVisit(this, nowNanos);
       }
     }
 
@@ -213,18 +245,15 @@ final class Booker implements Workload.Visitor {
         return isAbandoned
             ? null
             : new Transition(
-                booking,
-                booking.addHoldKey(keys),
-                to,
-                pays ? Status.PAID : Status.FREE,
-                isHot,
-                listener);
+                this, booking, writtenKeys, to, pays ? Status.PAID : Status.FREE, isHot, listener);
       }
       if (to == Status.PAID) {
+        BookingQueue paidBookings = getPaidBookings(getClientIndex());
         paidBookings.addBooking(booking);
         if (paidBookings.getSize() > MAX_PAID_BOOKINGS) {
           Booking oldest = paidBookings.removeOldest();
           return new Transition(
+              this,
               oldest,
               oldest.listKeys(stadium, Status.PAID),
               Status.PAID,

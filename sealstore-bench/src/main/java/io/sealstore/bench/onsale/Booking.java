@@ -1,7 +1,6 @@
 package io.sealstore.bench.onsale;
 
 import static java.nio.ByteOrder.BIG_ENDIAN;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.sealstore.Key;
 import io.sealstore.bench.store.Store;
@@ -58,7 +57,11 @@ record Booking(long holdId, int[] seats) {
   }
 
   static Key createKey(String table, long holdId) {
-    return Key.of(table, HexFormat.of().toHexDigits(holdId).getBytes(ISO_8859_1), NO_SORT_KEY);
+    byte[] digits = new byte[2 * Long.BYTES];
+    for (int index = 0; index < digits.length; index++) {
+      digits[index] = (byte) HexFormat.of().toLowHexDigit((int) (holdId >>> (60 - 4 * index)));
+    }
+    return Key.of(table, digits, NO_SORT_KEY);
   }
 
   /** Returns whether {@code key} has the form of a result of {@link #createKey}. */
@@ -74,7 +77,10 @@ record Booking(long holdId, int[] seats) {
     Key[] keys =
         new Key[seats.length + (status == Status.FREE ? 0 : status == Status.HELD ? 1 : 2)];
     for (int index = 0; index < seats.length; index++) {
-      keys[index] = stadium.getSeatKey(seats[index]);
+      keys[index] =
+          index == 0
+              ? stadium.getSeatKey(seats[0])
+              : stadium.getSeatKey(seats[index], seats[index - 1], keys[index - 1]);
     }
     if (status != Status.FREE) {
       keys[seats.length] = createKey(HOLD_TABLE, holdId);
@@ -154,11 +160,8 @@ record Booking(long holdId, int[] seats) {
         .orElse(Status.FREE);
   }
 
-  /**
-   * Writes the change from {@code from}, whose {@link #listKeys} are {@code keys}, to {@code to}.
-   */
-  void writeStatus(
-      Status from, Status to, List<Key> keys, Store.Writes writes, RandomGenerator random) {
+  /** Changes the records at {@code keys} to {@code to}, and adds the ones that those omit. */
+  void writeStatus(Status to, List<Key> keys, Store.Writes writes, RandomGenerator random) {
     for (int index = 0; index < seats.length; index++) {
       writes.put(keys.get(index), createSeatValue(index, to).encode(random));
     }
@@ -168,7 +171,8 @@ record Booking(long holdId, int[] seats) {
       }
       return;
     }
-    Key holdKey = from == Status.FREE ? createKey(HOLD_TABLE, holdId) : keys.get(seats.length);
+    Key holdKey =
+        keys.size() > seats.length ? keys.get(seats.length) : createKey(HOLD_TABLE, holdId);
     writes.put(holdKey, encodeHold(to, random));
     if (to == Status.PAID) {
       byte[] payment = allocateValue(PAYMENT_BYTES, random);

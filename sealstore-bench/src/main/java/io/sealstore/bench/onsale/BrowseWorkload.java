@@ -42,7 +42,7 @@ public final class BrowseWorkload implements Workload.Divisible {
     Driver driver = session.getDriver();
     List<Session> sessions = sessionsByDriver.computeIfAbsent(driver, _ -> new ArrayList<>());
     sessions.add(session);
-    return new Browser(driver, onsale.createVisitor(session), sessions);
+    return new Browser(session, sessions);
   }
 
   @Override
@@ -61,6 +61,7 @@ public final class BrowseWorkload implements Workload.Divisible {
   }
 
   private final class Browser implements Visitor {
+    private final Session session;
     private final Driver driver;
     private final Booker booker;
     private final List<Session> sessions;
@@ -68,15 +69,16 @@ public final class BrowseWorkload implements Workload.Divisible {
     /** By hold id, the statuses that have been requested since the hold, in order. */
     private final Map<Long, List<Status>> histories = new HashMap<>();
 
-    Browser(Driver driver, Booker booker, List<Session> sessions) {
-      this.driver = driver;
-      this.booker = booker;
+    Browser(Session session, List<Session> sessions) {
+      this.session = session;
+      this.driver = session.getDriver();
+      this.booker = onsale.getBooker(session);
       this.sessions = sessions;
     }
 
     @Override
     public void startVisit(long arrivalNanos) {
-      booker.startBooking(driver.needsHotVisit(), arrivalNanos, new Visit());
+      booker.startBooking(session, driver.needsHotVisit(), arrivalNanos, new Visit());
     }
 
     private Session drawSession() {

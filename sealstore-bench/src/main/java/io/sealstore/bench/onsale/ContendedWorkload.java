@@ -46,7 +46,7 @@ public final class ContendedWorkload implements Workload {
 
   @Override
   public Visitor createVisitor(Session session) {
-    return new Contender(session, onsale.createVisitor(session));
+    return new Contender(session, onsale.getBooker(session));
   }
 
   @Override
@@ -89,7 +89,7 @@ public final class ContendedWorkload implements Workload {
       if (driver.needsHotVisit()) {
         new Increment(this, driver.getRandom().nextInt(hotSeatKeys.size())).startStep(arrivalNanos);
       } else {
-        booker.startBooking(/* isHot= */ false, arrivalNanos, this);
+        booker.startBooking(session, /* isHot= */ false, arrivalNanos, this);
       }
     }
 

@@ -86,7 +86,6 @@ final class OnsaleData {
                 .map(value -> Booking.Hold.decode(value).booking())
                 .ifPresent(booking ->
                     booking.writeStatus(
-                        Status.HELD,
                         Status.FREE,
                         booking.listKeys(stadium, Status.HELD),
                         writes,
@@ -120,7 +119,7 @@ final class OnsaleData {
     for (int seat = firstSeat; seat < firstSeat + Stadium.SEATS_PER_SECTION; seat += 2) {
       var pair = new Booking(getInitialHoldId(seat), new int[] {seat, seat + 1});
       Status status = isInitiallyPaid(seat) ? Status.PAID : Status.FREE;
-      pair.writeStatus(Status.FREE, status, pair.listKeys(stadium, Status.FREE), writes, random);
+      pair.writeStatus(status, pair.listKeys(stadium, Status.FREE), writes, random);
     }
   }
 }

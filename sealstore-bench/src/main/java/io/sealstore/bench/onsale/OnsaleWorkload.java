@@ -2,6 +2,7 @@ package io.sealstore.bench.onsale;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealstore.bench.Driver;
 import io.sealstore.bench.RunIds;
 import io.sealstore.bench.Session;
 import io.sealstore.bench.Violations;
@@ -12,7 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,7 @@ public final class OnsaleWorkload implements Workload.Divisible {
 
   private final Stadium stadium;
   private final OnsaleForm form;
-  private final List<Booker> bookers = new ArrayList<>();
+  private final Map<Driver, Booker> bookers = new LinkedHashMap<>();
 
   /** The runs whose holds the audit compares with the expectations: one per generator. */
   private final BitSet runNumbers = new BitSet();
@@ -69,11 +72,14 @@ public final class OnsaleWorkload implements Workload.Divisible {
   }
 
   @Override
-  public Booker createVisitor(Session session) {
-    bookers.add(
-        new Booker(
-            stadium, form, session, requireNonNull(holdIds).getIdSupplier(session.getDriver())));
-    return bookers.getLast();
+  public Visitor createVisitor(Session session) {
+    return getBooker(session).createVisitor(session);
+  }
+
+  Booker getBooker(Session session) {
+    return bookers.computeIfAbsent(
+        session.getDriver(),
+        driver -> new Booker(stadium, form, driver, requireNonNull(holdIds).getIdSupplier(driver)));
   }
 
   @Override
@@ -88,7 +94,7 @@ public final class OnsaleWorkload implements Workload.Divisible {
   @Override
   public byte[] encodeAcknowledgements() {
     List<Booker.Expectation> own =
-        bookers.stream().flatMap(booker -> booker.listExpectations().stream()).toList();
+        bookers.values().stream().flatMap(booker -> booker.listExpectations().stream()).toList();
     var buffer = ByteBuffer.allocate(Integer.BYTES + own.size() * (Long.BYTES + 1));
     buffer.putInt(requireNonNull(holdIds).getRunNumber());
     for (Booker.Expectation expected : own) {

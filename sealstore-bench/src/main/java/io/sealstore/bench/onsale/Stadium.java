@@ -32,20 +32,13 @@ final class Stadium {
               seat -> formatAscii("row-%02d/seat-%02d", seat / SEATS_PER_ROW, seat % SEATS_PER_ROW))
           .toArray(byte[][]::new);
 
-  private final Key[] sectionKeys;
+  private static final byte[][] SECTION_SUFFIXES = formatNumbers("/section-", SECTIONS_PER_EVENT);
+
+  private final byte[][] eventPrefixes;
   private final double[] cumulativeEventWeights;
 
   Stadium(int eventCount) {
-    sectionKeys = new Key[eventCount * SECTIONS_PER_EVENT];
-    Arrays.setAll(
-        sectionKeys,
-        section ->
-            Key.of(
-                SEAT_TABLE,
-                "event-"
-                    + section / SECTIONS_PER_EVENT
-                    + "/section-"
-                    + section % SECTIONS_PER_EVENT));
+    eventPrefixes = formatNumbers("event-", eventCount);
     cumulativeEventWeights = new double[eventCount];
     Arrays.setAll(cumulativeEventWeights, event -> Math.pow(event + 1.0, -ZIPF_EXPONENT));
     for (int event = 1; event < eventCount; event++) {
@@ -62,8 +55,20 @@ final class Stadium {
     return cumulativeEventWeights.length;
   }
 
+  /** Hashing the name takes less time than the cache misses of a table of all sections. */
   Key getSeatKey(int seat) {
-    return sectionKeys[seat / SEATS_PER_SECTION].withSortKey(SORT_KEYS[seat % SEATS_PER_SECTION]);
+    byte[] prefix = eventPrefixes[seat / SEATS_PER_EVENT];
+    byte[] suffix = SECTION_SUFFIXES[seat / SEATS_PER_SECTION % SECTIONS_PER_EVENT];
+    byte[] section = Arrays.copyOf(prefix, prefix.length + suffix.length);
+    System.arraycopy(suffix, 0, section, prefix.length, suffix.length);
+    return Key.of(SEAT_TABLE, section, SORT_KEYS[seat % SEATS_PER_SECTION]);
+  }
+
+  /** As {@link #getSeatKey(int)}, but faster if {@code otherSeat} is in the same section. */
+  Key getSeatKey(int seat, int otherSeat, Key otherKey) {
+    return seat / SEATS_PER_SECTION == otherSeat / SEATS_PER_SECTION
+        ? otherKey.withSortKey(SORT_KEYS[seat % SEATS_PER_SECTION])
+        : getSeatKey(seat);
   }
 
   List<Key> listHotSeatKeys() {
@@ -116,6 +121,12 @@ final class Stadium {
     for (int index = 0; index < count; index++) {
       seats[fromIndex + index] = firstSeat + index;
     }
+  }
+
+  private static byte[][] formatNumbers(String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(number -> (prefix + number).getBytes(US_ASCII))
+        .toArray(byte[][]::new);
   }
 
   private static byte[] formatAscii(String format, int row, int seat) {

@@ -88,9 +88,7 @@ class OnsaleAuditTest {
     new BlockingOperations(store)
         .runTransaction(
             keys,
-            (_, writes) ->
-                booking.writeStatus(
-                    Status.FREE, Status.PAID, keys, writes, new SplittableRandom(1)));
+            (_, writes) -> booking.writeStatus(Status.PAID, keys, writes, new SplittableRandom(1)));
     assertAuditFails("is in two holds");
   }
 

@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a node or a client, as its state machines see it. They register handlers here
@@ -45,6 +46,7 @@ public final class Environment {
       new EnumMap<>(FlushStage.class);
   private final List<Runnable> shutdownHandlers = new ArrayList<>();
   private Runnable[] orderedFlushHandlers = {};
+  private @Nullable Consumer<List<Message>> prefetcher;
   private long lastRequestId;
   private RandomGenerator secretRandom;
   private VersionRange versions = VersionRange.SUPPORTED;
@@ -193,6 +195,19 @@ public final class Environment {
                 handler.accept(sender, message);
               }
             });
+  }
+
+  /**
+   * Lets the host show {@code newPrefetcher} the messages that have arrived together, before it
+   * authorizes and delivers them. The prefetcher may only load memory into the cache.
+   */
+  public void setPrefetcher(Consumer<List<Message>> newPrefetcher) {
+    prefetcher = newPrefetcher;
+  }
+
+  /** For the host. */
+  public @Nullable Consumer<List<Message>> getPrefetcher() {
+    return prefetcher;
   }
 
   /** Calls {@code handler} when a connection has closed or could not be opened. */

@@ -11,11 +11,16 @@ import java.util.random.RandomGenerator;
  */
 public final class TransactionIdPool {
   private static final int[] NO_SLOTS = {};
+  private static final int NO_SLOT = -1;
 
   private final RandomGenerator random;
   private long clientId;
   private long lastSequence;
   private int slotCount;
+
+  /** The slot that was released last. A client with one commit at a time needs no array. */
+  private int spareSlot = NO_SLOT;
+
   private int[] freeSlots = NO_SLOTS;
   private int freeSlotCount;
 
@@ -30,14 +35,22 @@ public final class TransactionIdPool {
       clientId = random.nextLong();
       lastSequence = random.nextLong(Long.MAX_VALUE / 2);
     }
-    int slot = freeSlotCount > 0 ? freeSlots[--freeSlotCount] : slotCount++;
+    int slot = spareSlot != NO_SLOT ? spareSlot : slotCount++;
+    spareSlot = freeSlotCount > 0 ? freeSlots[--freeSlotCount] : NO_SLOT;
     return new TransactionId(clientId, slot, ++lastSequence);
   }
 
   public void releaseId(TransactionId id) {
-    if (freeSlotCount == freeSlots.length) {
-      freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount + 2);
+    if (spareSlot != NO_SLOT) {
+      if (freeSlotCount == freeSlots.length) {
+        freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount + 2);
+      }
+      freeSlots[freeSlotCount++] = spareSlot;
     }
-    freeSlots[freeSlotCount++] = id.slot();
+    spareSlot = id.slot();
+  }
+
+  public int getSlotCount() {
+    return slotCount;
   }
 }

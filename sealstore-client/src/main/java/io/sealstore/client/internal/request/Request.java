@@ -68,6 +68,19 @@ public abstract class Request {
 
   protected abstract void handleFailure(Reason reason, String detail);
 
+  /**
+   * Loads the objects in this request's fields into the cache, and changes nothing. Returns a sum
+   * of their fields, which keeps the compiler from removing the loads.
+   */
+  protected long prefetchReferents() {
+    return requester.getRequiredLogId() + (state == State.IN_FLIGHT ? 1 : 0);
+  }
+
+  /** As {@link #prefetchReferents}, for the objects behind those that {@link #handleReply} uses. */
+  protected long prefetchState() {
+    return 0;
+  }
+
   /** Returns the log whose positions the message holds. It is never sent to another (rule 15). */
   protected long getLogId() {
     return LogIds.NONE;

@@ -79,6 +79,7 @@ public final class RequestDispatcher {
     throttledRequests =
         metrics.getCounter("client_throttled_requests", "Transactions refused without a request");
     timeouts = metrics.getCounter("client_timeouts", "Requests whose deadline passed");
+    environment.setPrefetcher(table::prefetchRequests);
     environment.addMessageHandler(ReadReply.class, this::handleReply);
     environment.addMessageHandler(ScanReply.class, this::handleReply);
     environment.addMessageHandler(TableScanReply.class, this::handleReply);

@@ -1,5 +1,7 @@
 package io.sealstore.client.internal.request;
 
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,9 @@ final class RequestTable {
   private long[] dueNanos = createTimes(INITIAL_CAPACITY);
   private boolean[] isPostponed = new boolean[INITIAL_CAPACITY];
   private int size;
+
+  @SuppressWarnings("UnusedVariable") // See Request.prefetchReferents.
+  private long prefetchSum;
 
   RequestTable(Environment environment) {
     this.environment = environment;
@@ -46,6 +51,27 @@ final class RequestTable {
   @Nullable Request findRequest(long requestId) {
     Request request = requests[getIndex(requestId)];
     return request != null && request.getRequestId() == requestId ? request : null;
+  }
+
+  /**
+   * After a round trip, every object of a request has left the cache. In these short loops the
+   * misses of all {@code replies} overlap, whereas their handlers would wait for each in turn.
+   */
+  void prefetchRequests(List<Message> replies) {
+    List<Request> answered = new ArrayList<>(replies.size());
+    for (int index = 0; index < replies.size(); index++) {
+      Request request =
+          replies.get(index) instanceof ClientMessage reply ? findRequest(reply.requestId()) : null;
+      if (request != null) {
+        answered.add(request);
+      }
+    }
+    for (int index = 0; index < answered.size(); index++) {
+      prefetchSum += answered.get(index).prefetchReferents();
+    }
+    for (int index = 0; index < answered.size(); index++) {
+      prefetchSum += answered.get(index).prefetchState();
+    }
   }
 
   void removeRequest(Request request) {

@@ -61,6 +61,14 @@ final class Attempt {
     this.transaction = transaction;
   }
 
+  /** See {@link AttemptRead#prefetchState}. */
+  long prefetchState() {
+    return transaction.prefetchState()
+        + transaction.getSession().prefetchState()
+        + writes.getSizeBytes()
+        + (reads.hasUnpurgedRecord() ? 1 : 0);
+  }
+
   boolean hasSnapshot() {
     return snapshot != NO_POSITION;
   }

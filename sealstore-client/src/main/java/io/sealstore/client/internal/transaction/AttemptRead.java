@@ -48,6 +48,16 @@ abstract class AttemptRead<T> extends Request implements Runnable {
     attempt.transaction.limitStageWait();
   }
 
+  @Override
+  protected final long prefetchReferents() {
+    return super.prefetchReferents() + attempt.getSnapshot() + (result.isDone() ? 1 : 0);
+  }
+
+  @Override
+  protected long prefetchState() {
+    return attempt.prefetchState() + result.getNumberOfDependents();
+  }
+
   abstract void processReply(ClientMessage reply);
 
   @Override

@@ -26,13 +26,13 @@ final class CallQueue {
   private volatile boolean isClosed;
 
   /** The failures of writes and deletions that the caller may not have seen. */
-  private volatile List<Throwable> unreportedFailures = List.of();
+  private volatile @Nullable List<Throwable> unreportedFailures;
 
   private volatile @Nullable Report report;
 
   @Nullable Throwable getUnreportedFailure() {
     List<Throwable> failures = unreportedFailures;
-    return failures.isEmpty() ? null : failures.get(0);
+    return failures == null || failures.isEmpty() ? null : failures.get(0);
   }
 
   void applyWrite(Runnable write) {
@@ -140,11 +140,16 @@ final class CallQueue {
   }
 
   private synchronized void addFailure(Throwable failure) {
-    unreportedFailures = Stream.concat(unreportedFailures.stream(), Stream.of(failure)).toList();
+    unreportedFailures = Stream.concat(streamFailures(), Stream.of(failure)).toList();
   }
 
   private synchronized void removeFailure(Throwable failure) {
-    unreportedFailures = unreportedFailures.stream().filter(not(failure::equals)).toList();
+    unreportedFailures = streamFailures().filter(not(failure::equals)).toList();
+  }
+
+  private Stream<Throwable> streamFailures() {
+    List<Throwable> failures = unreportedFailures;
+    return failures == null ? Stream.empty() : failures.stream();
   }
 
   private void reportFailure(CompletableFuture<?> result, Throwable failure) {

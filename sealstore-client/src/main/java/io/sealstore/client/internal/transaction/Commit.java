@@ -51,6 +51,11 @@ final class Commit extends Request {
     default boolean waitsForRestore() {
       return false;
     }
+
+    /** See {@link Request#prefetchState}. */
+    default long prefetchState() {
+      return 0;
+    }
   }
 
   /**
@@ -207,6 +212,21 @@ final class Commit extends Request {
   }
 
   @Override
+  protected long prefetchReferents() {
+    return super.prefetchReferents()
+        + writes.getKeyFilter()
+        + (record == null ? 0 : record.getConflictBytes())
+        + (listener instanceof TransactionContext ? 1 : 0);
+  }
+
+  @Override
+  protected long prefetchState() {
+    return session.prefetchState()
+        + listener.prefetchState()
+        + (record == null ? 0 : record.id().slot());
+  }
+
+  @Override
   protected long getLogId() {
     return logId;
   }
@@ -270,13 +290,12 @@ final class Commit extends Request {
       // The verdict of a fixed id can be that of a request with other writes.
       if (outcome.verdict() == Verdict.COMMITTED && fixedId == null) {
         session.lastCommit.replaceCommit(
-            record.id().sequence(),
-            writes,
-            outcome.position(),
-            session.dispatcher.getRecentNanos());
-        if (!hasUnansweredCopy()) {
+            writes, outcome.position(), session.dispatcher.getRecentNanos());
+        if (reply.expiryBaseMillis() != 0 && !hasUnansweredCopy()) {
           session.lastCommit.acceptExpiryBase(
-              reply.expiryBaseMillis(), session.dispatcher.getRecentNanos() - sendNanos);
+              reply.expiryBaseMillis(),
+              record.getMinTimeToLiveMillis(),
+              session.dispatcher.getRecentNanos() - sendNanos);
         }
       }
       // A resubmission can return the position of a much earlier copy.
@@ -388,7 +407,7 @@ final class Commit extends Request {
     if (keyedCall != null && !conditions.isEmpty()) {
       conditions = bindOrigin(conditions, originPosition);
     }
-    session.lastCommit.prepareCommit(id.sequence(), writes);
+    session.lastCommit.forgetCommit();
     sendNanos = session.dispatcher.getRecentNanos();
     forgetUnansweredCopies();
     session.dispatcher.submitRequest(this);

@@ -101,7 +101,8 @@ final class ConditionalCommit implements Commit.Listener {
     this.keyedCall =
         key == null
             ? null
-            : new KeyedCall<@Nullable Void>(session, options, key, deadlineNanos, retries, result);
+            : new KeyedCall<@Nullable Void>(
+                session, options, key, deadlineNanos, () -> retries, result);
     this.conditions = new ArrayList<>(preconditions.size() + 1);
     if (key != null) {
       conditions.add(Commit.createUnusedCondition(IdempotencyRecord.createKey(key.name())));

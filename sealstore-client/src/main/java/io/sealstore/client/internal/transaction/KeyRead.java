@@ -80,6 +80,14 @@ final class KeyRead<T> extends AttemptRead<T> {
   }
 
   @Override
+  protected long prefetchState() {
+    return super.prefetchState()
+        + values.length
+        + keys.get(0).getEncoded().length
+        + keys.get(keys.size() - 1).getHash();
+  }
+
+  @Override
   void processReply(ClientMessage message) {
     var reply = (ReadReply) message;
     if (attempt.acceptReply(this, reply.snapshot(), reply.time())) {

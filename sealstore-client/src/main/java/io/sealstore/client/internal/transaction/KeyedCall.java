@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   final KeyId keyId;
   final Key recordKey;
   private final long deadlineNanos;
-  private final List<Retry> retries;
+  private final Supplier<List<Retry>> retries;
   private final CompletableFuture<TransactionResult<T>> result;
   private final CompletableFuture<TransactionResult<T>> callerResult = new CompletableFuture<>();
 
@@ -53,7 +54,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
       TransactionOptions options,
       IdempotencyKey key,
       long deadlineNanos,
-      List<Retry> retries,
+      Supplier<List<Retry>> retries,
       CompletableFuture<TransactionResult<T>> result) {
     this.session = session;
     this.options = options;
@@ -195,7 +196,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
                   Kind.DUPLICATE,
                   null,
                   first.position(),
-                  retries,
+                  retries.get(),
                   first.storedResult().orElse(null))));
     }
   }
@@ -314,7 +315,11 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     } else {
       onDuplicate.accept(
           new TransactionResult<T>(
-              Kind.DUPLICATE, null, new Position(record.version()), retries, outcome.result()));
+              Kind.DUPLICATE,
+              null,
+              new Position(record.version()),
+              retries.get(),
+              outcome.result()));
     }
   }
 
@@ -334,7 +339,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   }
 
   private void reportFailure(RuntimeException failure) {
-    result.completeExceptionally(Failures.addRetries(failure, retries));
+    result.completeExceptionally(Failures.addRetries(failure, retries.get()));
   }
 
   /** Returns null if {@code failure} says nothing about the request, as a lack of capacity. */

@@ -22,6 +22,7 @@ abstract class Session extends Requester {
       Environment environment,
       RequestDispatcher dispatcher,
       RecentPosition recentPosition,
+      RecentWrites recentWrites,
       RequestHistories histories,
       TransactionCounters counters) {}
 
@@ -30,7 +31,7 @@ abstract class Session extends Requester {
   final RecentPosition recentPosition;
   final RequestHistories histories;
   final TransactionCounters counters;
-  final LastCommit lastCommit = new LastCommit();
+  final LastCommit lastCommit;
 
   /** Identifies this client in the {@link #histories}, which must not retain it. */
   final long sessionId;
@@ -53,6 +54,7 @@ abstract class Session extends Requester {
     this.transactionIds = new TransactionIdPool(environment.getRandom());
     this.dispatcher = shared.dispatcher();
     this.recentPosition = shared.recentPosition();
+    this.lastCommit = new LastCommit(shared.recentWrites());
     this.histories = shared.histories();
     this.counters = shared.counters();
     this.sessionId = histories.createSessionId();
@@ -89,6 +91,11 @@ abstract class Session extends Requester {
 
   void setRequiredLogId(long logId) {
     requiredLogId = logId;
+  }
+
+  /** Loads what a transaction's next step needs into the cache. The result has no meaning. */
+  long prefetchState() {
+    return knownPosition + lastCommit.getPosition() + transactionIds.getSlotCount();
   }
 
   long getReservedCauseHash() {

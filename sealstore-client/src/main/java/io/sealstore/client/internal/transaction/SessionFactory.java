@@ -15,6 +15,7 @@ public final class SessionFactory {
             environment,
             dispatcher,
             new RecentPosition(),
+            new RecentWrites(),
             new RequestHistories(),
             new TransactionCounters(environment.getMetrics()));
     environment.setLogMismatchHandler(new LogSelector(environment, shared.recentPosition()));

@@ -23,6 +23,9 @@ interface TransactionContext {
    */
   void limitStageWait();
 
+  /** Loads the transaction into the cache. The result has no meaning. */
+  long prefetchState();
+
   /** Commits the attempt of a transaction that has no function. */
   CompletableFuture<Position> commitSingleAttempt();
 }

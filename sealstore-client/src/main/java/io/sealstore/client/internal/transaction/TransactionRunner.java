@@ -21,7 +21,6 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +47,7 @@ final class TransactionRunner<T extends @Nullable Object>
   /** Null until an attempt has conflicted. */
   private @Nullable Contender contender;
 
-  private final List<Retry> retries = new ArrayList<>();
+  private List<Retry> retries = List.of();
 
   /** From the first read of the last attempt to its commit request. */
   private long attemptNanos;
@@ -70,7 +69,7 @@ final class TransactionRunner<T extends @Nullable Object>
     this.keyedCall =
         key == null
             ? null
-            : new KeyedCall<T>(session, options, key, deadlineNanos, retries, result);
+            : new KeyedCall<T>(session, options, key, deadlineNanos, () -> retries, result);
     this.run = new FunctionRun<>(attempt, keyedCall, this, result);
     prepareLastAttempt();
   }
@@ -177,6 +176,15 @@ final class TransactionRunner<T extends @Nullable Object>
         && options.idempotencyKey() == null
         && options.readMode() == ReadMode.OPTIMISTIC
         && options.maxAttemptCount() == Integer.MAX_VALUE;
+  }
+
+  @Override
+  public long prefetchState() {
+    return result.getNumberOfDependents()
+        + snapshotPolicy.getPassedMillis()
+        + attempt.getSnapshot()
+        + (run.getError() == null ? 0 : 1)
+        + (function instanceof BlockingStage.Starter ? 1 : 0);
   }
 
   @Override
@@ -456,7 +464,7 @@ final class TransactionRunner<T extends @Nullable Object>
     }
     session.counters.retries.increment();
     snapshotPolicy.startRetry(getReservationId());
-    retries.add(retry);
+    retries = AppendLists.appendAll(retries, List.of(retry));
     prepareLastAttempt();
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);

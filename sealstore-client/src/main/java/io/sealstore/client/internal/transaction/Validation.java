@@ -39,6 +39,11 @@ final class Validation extends Request {
   }
 
   @Override
+  protected long prefetchState() {
+    return attempt.transaction.prefetchState();
+  }
+
+  @Override
   protected long getLogId() {
     return attempt.getLogId();
   }

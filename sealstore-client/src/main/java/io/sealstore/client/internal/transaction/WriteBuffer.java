@@ -36,6 +36,10 @@ final class WriteBuffer implements WriteOperations {
   private @Nullable Map<Key, CounterUpdate> counterUpdates;
   private @Nullable ExpiryEstimates estimates;
   private volatile byte @Nullable [] storedResult;
+
+  /** A Bloom filter of the keys of {@link #mutations}, with one bit for each. */
+  private long keyFilter;
+
   private int writeCount;
   private int sizeBytes;
   private boolean isSealed;
@@ -128,6 +132,10 @@ final class WriteBuffer implements WriteOperations {
   /** Returns the internal list, which no longer changes after {@link #seal}. */
   List<Mutation> getMutations() {
     return mutations;
+  }
+
+  long getKeyFilter() {
+    return keyFilter;
   }
 
   List<CounterUpdate> getCounterUpdates() {
@@ -223,6 +231,7 @@ final class WriteBuffer implements WriteOperations {
 
   private void appendMutation(Mutation mutation) {
     mutations.add(mutation);
+    keyFilter |= 1L << mutation.key().getHash();
     if (mutations.size() > MAX_UNINDEXED_COUNT) {
       if (indexesByKey == null) {
         indexesByKey = new HashMap<>();
@@ -237,6 +246,9 @@ final class WriteBuffer implements WriteOperations {
    * Returns the index of {@code key} in {@link #getMutations}, or -1. Needs the lock or the seal.
    */
   int findIndex(Key key) {
+    if ((keyFilter & 1L << key.getHash()) == 0) {
+      return -1;
+    }
     if (indexesByKey != null) {
       return indexesByKey.getOrDefault(key, -1);
     }

@@ -14,7 +14,8 @@ class LastCommitTest {
   private static final Key FIRST_KEY = Key.of("t", "first");
   private static final Key SECOND_KEY = Key.of("t", "second");
 
-  private final LastCommit lastCommit = new LastCommit();
+  private final RecentWrites recentWrites = new RecentWrites();
+  private final LastCommit lastCommit = new LastCommit(recentWrites);
 
   @Test
   void returnsEachWriteOfCommit() {
@@ -32,8 +33,7 @@ class LastCommitTest {
         }
       }
 
-      lastCommit.prepareCommit(position, writes);
-      lastCommit.replaceCommit(position, writes, position, 0);
+      lastCommit.replaceCommit(writes, position, 0);
 
       for (Mutation mutation : writes.getMutations()) {
         VersionedValue value = lastCommit.findValues(List.of(mutation.key())).get(0);
@@ -58,13 +58,13 @@ class LastCommitTest {
     var writes = new WriteBuffer();
     writes.put(FIRST_KEY, new byte[1], Duration.ofMinutes(1));
 
-    lastCommit.replaceCommit(1, writes, 1, 0);
+    lastCommit.replaceCommit(writes, 1, 0);
     assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
 
-    lastCommit.acceptExpiryBase(5000, Duration.ofMinutes(1).toNanos());
+    lastCommit.acceptExpiryBase(5000, 60_000, Duration.ofMinutes(1).toNanos());
     assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
 
-    lastCommit.acceptExpiryBase(5000, Duration.ofSeconds(59).toNanos());
+    lastCommit.acceptExpiryBase(5000, 60_000, Duration.ofSeconds(59).toNanos());
     assertThat(lastCommit.findValues(List.of(FIRST_KEY)).get(0).expiryMillis()).isEqualTo(65_000);
   }
 
@@ -83,32 +83,44 @@ class LastCommitTest {
   }
 
   @Test
-  void hidesWritesUntilTheyCommit() {
+  void neverReturnsWritesOfOtherClient() {
     replaceCommit(1, FIRST_KEY);
+    var otherCommit = new LastCommit(recentWrites);
+    for (int count = 1; count < RecentWrites.CAPACITY; count++) {
+      otherCommit.replaceCommit(createWrites(FIRST_KEY), 1 + count, 0);
+    }
+    assertThat(lastCommit.findValues(List.of(FIRST_KEY))).hasSize(1);
 
-    lastCommit.prepareCommit(2, createWrites(FIRST_KEY));
+    otherCommit.replaceCommit(createWrites(FIRST_KEY), 1000, 0);
 
     assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
+  }
+
+  @Test
+  void returnsCopyThatCallerMayChange() {
+    replaceCommit(1, FIRST_KEY);
+
+    lastCommit.findValues(List.of(FIRST_KEY)).get(0).value()[0] = 1;
+
+    assertThat(lastCommit.findValues(List.of(FIRST_KEY)).get(0).value()).containsExactly(0);
   }
 
   @Test
   void returnsWritesOfEachConcurrentCommitWhenItIsAcknowledged() {
     WriteBuffer firstWrites = createWrites(FIRST_KEY);
     WriteBuffer secondWrites = createWrites(SECOND_KEY);
-    lastCommit.prepareCommit(1, firstWrites);
-    lastCommit.prepareCommit(2, secondWrites);
 
-    lastCommit.replaceCommit(1, firstWrites, 10, 0);
+    lastCommit.replaceCommit(firstWrites, 10, 0);
     assertThat(lastCommit.findValues(List.of(FIRST_KEY)).get(0).version()).isEqualTo(10);
     assertThat(lastCommit.findValues(List.of(SECOND_KEY))).isNull();
 
-    lastCommit.replaceCommit(2, secondWrites, 20, 0);
+    lastCommit.replaceCommit(secondWrites, 20, 0);
     assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
     assertThat(lastCommit.findValues(List.of(SECOND_KEY)).get(0).version()).isEqualTo(20);
   }
 
   private void replaceCommit(long position, Key... keys) {
-    lastCommit.replaceCommit(position, createWrites(keys), position, 0);
+    lastCommit.replaceCommit(createWrites(keys), position, 0);
   }
 
   private static WriteBuffer createWrites(Key... keys) {
