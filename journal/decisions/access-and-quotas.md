@@ -55,3 +55,11 @@ A plain bucket refuses each request of a transaction independently, so under a t
 Resubmissions pass both quotas, as they pass the checks of capacity, because only the log can decide them.
 
 A drop is a scan with deletes. A single log record would be faster, but checkpoints, the feed, conflicts and backups would each need a rule for it.
+
+## Slow requests
+
+A commit of 422 ms left no trace. The existing spans cover one entry in 8 and one read in 256, so they miss most single requests. Instead each call at a gateway keeps two
+times, from the clock that its event has already read, and allocates a map only for a stage of 10 ms. A gateway cannot tell replication from replay; the stage histograms do.
+
+A trace id is a message of its own before its request. A field in each of the eight requests would have changed their constructors everywhere, and cost a byte in those without one.
+The threshold is fixed: the rate limit, not a setting, protects the log of a saturated gateway.

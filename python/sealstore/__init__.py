@@ -2,6 +2,7 @@
 
 from ._client import Client
 from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
+from ._tracing import use_trace_id
 from ._transaction import Transaction
 from ._values import IdempotencyKey, Key, Record, Result
 
@@ -15,4 +16,5 @@ __all__ = [
     "Result",
     "SealstoreError",
     "Transaction",
+    "use_trace_id",
 ]

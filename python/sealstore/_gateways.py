@@ -15,6 +15,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
+from ._tracing import get_trace_headers
 from ._values import Json, decode_key, decode_stored_result
 
 # The time after which a silent gateway is left. Within a call, it doubles whenever it passes at that gateway.
@@ -105,7 +106,7 @@ class Gateway:
         if "retryToken" in options:
             options["remainingMillis"] = int(min(max(0.0, deadline.end_time - time.monotonic()) * 1000, MAX_MILLIS))
         request_bytes = json.dumps({**body, "options": options}, separators=(",", ":")).encode()
-        headers = {"Content-Type": "application/json", "Content-Length": str(len(request_bytes))}
+        headers = {"Content-Type": "application/json", "Content-Length": str(len(request_bytes)), **get_trace_headers()}
         connection = self._take_connection(timeout_seconds)
         connection_socket = connection.sock
 

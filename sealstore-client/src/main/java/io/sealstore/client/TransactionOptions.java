@@ -3,6 +3,7 @@ package io.sealstore.client;
 import static java.util.Objects.requireNonNull;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.message.ClientMessage.TraceIdRequest;
 import io.sealstore.protocol.transaction.Priority;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param minimumPosition a position that the snapshot must include
  * @param idempotencyKey see {@link #withIdempotencyKey}
  * @param maxReadBytes see {@link #withMaxReadBytes}
+ * @param traceId see {@link #withTraceId}
  */
 public record TransactionOptions(
     Duration timeout,
@@ -25,7 +27,8 @@ public record TransactionOptions(
     ReadMode readMode,
     Position minimumPosition,
     @Nullable IdempotencyKey idempotencyKey,
-    long maxReadBytes) {
+    long maxReadBytes,
+    @Nullable String traceId) {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
   /** The default {@linkplain IdempotencyKey#lifetime lifetime} of an idempotency key. */
@@ -60,6 +63,30 @@ public record TransactionOptions(
       throw new IllegalArgumentException(
           "minimumPosition=" + minimumPosition.value() + " is negative");
     }
+    if (traceId != null && !TraceIdRequest.isValid(traceId)) {
+      throw new IllegalArgumentException(
+          "traceId is not 1 to 128 printable ASCII characters without spaces");
+    }
+  }
+
+  /** Creates options without a trace id. */
+  public TransactionOptions(
+      Duration timeout,
+      int maxAttemptCount,
+      Priority priority,
+      ReadMode readMode,
+      Position minimumPosition,
+      @Nullable IdempotencyKey idempotencyKey,
+      long maxReadBytes) {
+    this(
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes,
+        /* traceId= */ null);
   }
 
   /** Returns a copy with {@code timeout}, which is at most one day. */
@@ -71,7 +98,8 @@ public record TransactionOptions(
         readMode,
         minimumPosition,
         idempotencyKey,
-        maxReadBytes);
+        maxReadBytes,
+        traceId);
   }
 
   /** Returns a copy that runs the function at most {@code maxAttemptCount} times. */
@@ -83,7 +111,8 @@ public record TransactionOptions(
         readMode,
         minimumPosition,
         idempotencyKey,
-        maxReadBytes);
+        maxReadBytes,
+        traceId);
   }
 
   /** Returns a copy with {@code priority}. */
@@ -95,7 +124,8 @@ public record TransactionOptions(
         readMode,
         minimumPosition,
         idempotencyKey,
-        maxReadBytes);
+        maxReadBytes,
+        traceId);
   }
 
   /** Returns a copy with {@code readMode}. */
@@ -107,7 +137,8 @@ public record TransactionOptions(
         readMode,
         minimumPosition,
         idempotencyKey,
-        maxReadBytes);
+        maxReadBytes,
+        traceId);
   }
 
   /**
@@ -122,7 +153,8 @@ public record TransactionOptions(
         readMode,
         minimumPosition,
         idempotencyKey,
-        maxReadBytes);
+        maxReadBytes,
+        traceId);
   }
 
   /**
@@ -141,7 +173,8 @@ public record TransactionOptions(
         readMode,
         minimumPosition,
         idempotencyKey,
-        maxReadBytes);
+        maxReadBytes,
+        traceId);
   }
 
   /** Calls {@link #withIdempotencyKey(IdempotencyKey)} with {@link IdempotencyKey#of}. */
@@ -162,6 +195,23 @@ public record TransactionOptions(
         readMode,
         minimumPosition,
         idempotencyKey,
-        maxReadBytes);
+        maxReadBytes,
+        traceId);
+  }
+
+  /**
+   * Returns a copy whose slow reads and commits the gateway logs with {@code traceId}, which has 1
+   * to 128 printable ASCII characters and no spaces.
+   */
+  public TransactionOptions withTraceId(String traceId) {
+    return new TransactionOptions(
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes,
+        traceId);
   }
 }

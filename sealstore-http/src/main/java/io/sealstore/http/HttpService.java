@@ -29,6 +29,7 @@ import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -47,6 +48,9 @@ public final class HttpService implements AutoCloseable {
   /** Each thread can hold several copies of one response before the budget covers it. */
   private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
 
+  private static final int MAX_PROBE_CONNECTION_COUNT = 64;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
   private final EventLoopGroup eventLoops;
   private final Metrics metrics = new Metrics();
   private final Supplier<ClientConfig> currentConfig;
@@ -57,10 +61,11 @@ public final class HttpService implements AutoCloseable {
   private final IdentityHashMap<EventLoop, AsyncSealstoreClient> clientsByEventLoop =
       new IdentityHashMap<>();
   private @Nullable AdminClient admin;
-  private @Nullable Channel serverChannel;
+  private final List<Channel> serverChannels = new ArrayList<>();
 
   /**
-   * Starts to serve {@code address}, on the listen address of {@code node} if it has one.
+   * Starts to serve {@code address}, on the listen address of {@code node} if it has one, and the
+   * node's probe address.
    *
    * @param credentials those of the node, or null without TLS
    */
@@ -69,7 +74,7 @@ public final class HttpService implements AutoCloseable {
       @Nullable Credentials credentials,
       SharedSettings settings,
       NodeConfig node,
-      Address address,
+      @Nullable Address address,
       HttpLimits limits)
       throws IOException {
     Address localAddress = findLocalAddress(node);
@@ -80,9 +85,14 @@ public final class HttpService implements AutoCloseable {
     this.node = node;
     this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
     try {
-      serverChannel =
-          new HttpListener(address, credentials, settings, limits, metrics, this::createRoutes)
-              .listen(eventLoops, requireNonNullElse(node.httpListenAddress(), address));
+      if (address != null) {
+        serverChannels.add(
+            new HttpListener(address, credentials, settings, limits, metrics, this::createRoutes)
+                .listen(eventLoops, requireNonNullElse(node.httpListenAddress(), address)));
+      }
+      if (node.probeAddress() != null) {
+        serverChannels.add(listenForProbes(node.probeAddress(), limits));
+      }
     } catch (IOException e) {
       close();
       throw e;
@@ -92,12 +102,26 @@ public final class HttpService implements AutoCloseable {
   @Override
   public void close() {
     // An event loop that is shutting down would reject a newly accepted connection.
-    if (serverChannel != null) {
-      serverChannel.close().awaitUninterruptibly();
-      serverChannel = null;
-    }
+    serverChannels.forEach(channel -> channel.close().awaitUninterruptibly());
+    serverChannels.clear();
     EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
     closeAdminClient();
+  }
+
+  /** Anybody can connect, so this listener shares no limit with the other. */
+  private Channel listenForProbes(Address address, HttpLimits limits) throws IOException {
+    return new HttpListener(
+            new Address(node.address().host(), address.port()),
+            /* credentials= */ null,
+            settings,
+            new HttpLimits(
+                /* maxBodyBytes= */ 0,
+                limits.maxBufferedBytes(),
+                MAX_PROBE_CONNECTION_COUNT,
+                PROBE_TIMEOUT),
+            new Metrics(),
+            eventLoop -> createNodeRoutes(eventLoop).getProbeRoutes())
+        .listen(eventLoops, address);
   }
 
   /** Leaves half of the processors to the node's roles. An unused thread is never started. */
@@ -133,9 +157,9 @@ public final class HttpService implements AutoCloseable {
         /* preferredGatewayId= */ null);
   }
 
-  private synchronized AdminClient getAdminClient(ClusterAddresses addresses) {
+  private synchronized AdminClient getAdminClient() {
     if (admin == null) {
-      admin = new AdminClient(addresses);
+      admin = new AdminClient(createAddresses(currentConfig.get().cluster()));
     }
     return admin;
   }
@@ -167,16 +191,20 @@ public final class HttpService implements AutoCloseable {
     return connection;
   }
 
+  private ClusterAddresses createAddresses(ClusterConfig cluster) {
+    return new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses(), credentials);
+  }
+
+  private NodeRoutes createNodeRoutes(EventLoop eventLoop) {
+    return new NodeRoutes(node, getAdminClient(), settings, metrics, eventLoop);
+  }
+
   /** Runs at the first connection, so that a node's start loads no JSON or HTTP classes. */
   private List<Route> createRoutes(EventLoop eventLoop) {
     ClientConfig config = currentConfig.get();
-    ClusterConfig cluster = config.cluster();
-    var addresses =
-        new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses(), credentials);
-    AdminClient adminClient = getAdminClient(addresses);
-    List<Route> routes = new ArrayList<>();
-    routes.addAll(new NodeRoutes(node, adminClient, settings, metrics, eventLoop).getRoutes());
-    routes.addAll(new StatusRoutes(currentConfig, adminClient, settings).getRoutes());
+    ClusterAddresses addresses = createAddresses(config.cluster());
+    List<Route> routes = new ArrayList<>(createNodeRoutes(eventLoop).getRoutes());
+    routes.addAll(new StatusRoutes(currentConfig, getAdminClient(), settings).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
       routes.addAll(
           DelegatingRoutes.createRoutes(delegator ->

@@ -117,6 +117,7 @@ final class ConfigReloader {
     checkUnchanged("http_address", currentNode.httpAddress(), nextNode.httpAddress());
     checkUnchanged(
         "http_listen_address", currentNode.httpListenAddress(), nextNode.httpListenAddress());
+    checkUnchanged("probe_address", currentNode.probeAddress(), nextNode.probeAddress());
     checkUnchanged("data_directory", currentNode.dataDirectory(), nextNode.dataDirectory());
     var _ = newConfig.toClusterAddresses(); // Refuses new addresses that would need TLS.
     return newConfig;

@@ -32,7 +32,8 @@ final class ListenAddresses {
         httpAddress,
         resolveAddress(node.address(), node.listenAddress(), usesTls),
         httpAddress == null ? null : resolveAddress(httpAddress, node.httpListenAddress(), usesTls),
-        node.site());
+        node.site(),
+        node.probeAddress());
   }
 
   /**

@@ -309,7 +309,7 @@ public final class NodeServer {
 
   private @Nullable HttpService startHttpService() throws IOException {
     Address address = node.httpAddress();
-    return address == null
+    return address == null && node.probeAddress() == null
         ? null
         : new HttpService(
             reloader::getConfig, addresses.credentials(), httpSettings, node, address, httpLimits);

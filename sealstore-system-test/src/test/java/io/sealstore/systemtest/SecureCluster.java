@@ -60,10 +60,12 @@ record SecureCluster(Path directory, ProcessCluster cluster) implements AutoClos
     return postJsonTo("gateway-1", name, path, body);
   }
 
-  String postJsonTo(String nodeId, String name, String path, String body) throws Exception {
+  String postJsonTo(String nodeId, String name, String path, String body, String... options)
+      throws Exception {
     ProcessBuilder curl = createCurl(name, nodeId, path);
     curl.command()
         .addAll(List.of("-HContent-Type:application/json", "-d", body.replace('\'', '"')));
+    curl.command().addAll(List.of(options));
     return CommandResult.runProcess(curl).assertSuccess();
   }
 

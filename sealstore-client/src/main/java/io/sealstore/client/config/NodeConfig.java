@@ -6,6 +6,7 @@ import io.sealstore.protocol.Topology;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress what the node binds, if a container or NAT maps {@code address} to another
  * @param httpListenAddress the same for {@code httpAddress}
  * @param site the zone or data center of the node, which replaces {@code failureDomain}
+ * @param probeAddress what the node binds to serve only its health and readiness, without TLS
  */
 public record NodeConfig(
     @JsonProperty(required = true) String id,
@@ -30,7 +32,8 @@ public record NodeConfig(
     @Nullable Address httpAddress,
     @Nullable Address listenAddress,
     @Nullable Address httpListenAddress,
-    @Nullable String site) {
+    @Nullable String site,
+    @Nullable Address probeAddress) {
 
   /** Rejects values that are wrong regardless of the other nodes. */
   public NodeConfig {
@@ -58,6 +61,12 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "node id=" + id + " has shard=" + shard + " but not the reader role");
     }
+    if (probeAddress != null
+        && Stream.of(address, httpAddress, listenAddress, httpListenAddress)
+            .anyMatch(probeAddress::equals)) {
+      throw new IllegalArgumentException(
+          "probe_address=" + probeAddress + " of node id=" + id + " is another of its addresses");
+    }
     if (httpListenAddress != null && httpAddress == null) {
       throw new IllegalArgumentException(
           "node id="
@@ -77,7 +86,18 @@ public record NodeConfig(
       @Nullable String failureDomain,
       @Nullable Integer shard,
       @Nullable Address httpAddress) {
-    this(id, address, roles, dataDirectory, failureDomain, shard, httpAddress, null, null, null);
+    this(
+        id,
+        address,
+        roles,
+        dataDirectory,
+        failureDomain,
+        shard,
+        httpAddress,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Returns this node at another address. */
@@ -92,7 +112,8 @@ public record NodeConfig(
         httpAddress,
         listenAddress,
         httpListenAddress,
-        site);
+        site,
+        probeAddress);
   }
 
   /** Returns this node in {@code newSite}, which is also its failure domain. */
@@ -107,7 +128,8 @@ public record NodeConfig(
         httpAddress,
         listenAddress,
         httpListenAddress,
-        newSite);
+        newSite,
+        probeAddress);
   }
 
   /** Returns whether the node hosts {@code role}. */

@@ -9,6 +9,7 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.http.json.Required;
+import io.sealstore.http.server.TraceIds;
 import io.sealstore.protocol.transaction.Priority;
 import java.time.Duration;
 import java.util.List;
@@ -241,7 +242,7 @@ interface Bodies {
     }
 
     static TransactionOptions toReadOptions(@Nullable Options options) {
-      TransactionOptions result = TransactionOptions.DEFAULT;
+      TransactionOptions result = TraceIds.addTraceId(TransactionOptions.DEFAULT);
       if (options == null) {
         return result;
       }

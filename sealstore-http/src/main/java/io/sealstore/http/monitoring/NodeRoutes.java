@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The metrics and probes of one node. Each asks the node over its binary port, so it succeeds only
@@ -58,10 +59,16 @@ public final class NodeRoutes {
   }
 
   public List<Route> getRoutes() {
-    return List.of(
+    Route metrics =
         createRoute(
             "/metrics",
-            () -> fetchMetrics().thenCombineAsync(fetchTables(), this::formatMetrics, httpThread)),
+            () -> fetchMetrics().thenCombineAsync(fetchTables(), this::formatMetrics, httpThread));
+    return Stream.concat(Stream.of(metrics), getProbeRoutes().stream()).toList();
+  }
+
+  /** Returns the routes that need no authentication on the probe address. */
+  public List<Route> getProbeRoutes() {
+    return List.of(
         createRoute(
             "/health", () -> fetchMetrics().thenApplyAsync(NodeRoutes::formatHealth, httpThread)),
         createRoute(

@@ -67,8 +67,8 @@ public record Route(
         Kind.REQUEST,
         request -> {
           request.checkParameters(Set.of());
-          return handler
-              .apply(Json.parseBody(request.body(), bodyType))
+          T body = Json.parseBody(request.body(), bodyType);
+          return TraceIds.callHandler(request.headers(), () -> handler.apply(body))
               .thenApply(result -> Response.ofJson(200, result));
         });
   }

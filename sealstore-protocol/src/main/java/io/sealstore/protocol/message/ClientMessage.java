@@ -30,6 +30,7 @@ import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Between a client and a gateway. Request ids increase on a connection, and every request gets its
@@ -300,6 +301,20 @@ public sealed interface ClientMessage extends Message {
       PERMISSION_DENIED,
       /** A written table has reached its quota, or the identity its request rate. */
       QUOTA_EXCEEDED
+    }
+  }
+
+  /**
+   * Precedes the request {@code tracedRequestId}, whose log line has {@code traceId} if it is slow.
+   * It has no reply, and is ignored unless the id is valid.
+   */
+  @WireId(68)
+  record TraceIdRequest(long requestId, long tracedRequestId, String traceId)
+      implements ClientMessage {
+    private static final Pattern SYNTAX = Pattern.compile("[!-~]{1,128}");
+
+    public static boolean isValid(String traceId) {
+      return SYNTAX.matcher(traceId).matches();
     }
   }
 

@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
+import io.sealstore.protocol.message.ClientMessage.TraceIdRequest;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
@@ -22,7 +23,7 @@ import java.util.Set;
 public final class RequestGate {
   /** These get no answer that depends on the log. */
   private static final Set<Class<?>> EXEMPT_TYPES =
-      Set.of(Ping.class, Backlog.class, UnreserveRequest.class);
+      Set.of(Ping.class, Backlog.class, UnreserveRequest.class, TraceIdRequest.class);
 
   private final NodeContext context;
   private final WitnessService witnesses;

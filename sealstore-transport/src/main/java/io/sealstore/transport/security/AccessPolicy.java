@@ -21,6 +21,7 @@ public final class AccessPolicy {
           entry(AdminMessage.TraceRequest.class, MONITOR),
           entry(AdminMessage.StatusRequest.class, MONITOR),
           entry(AdminMessage.TableSizesRequest.class, MONITOR),
+          entry(ClientMessage.TraceIdRequest.class, MONITOR),
           entry(ClientMessage.Ping.class, READ_ONLY),
           entry(ClientMessage.Backlog.class, READ_ONLY),
           entry(ClientMessage.ReadRequest.class, READ_ONLY),

@@ -3,6 +3,7 @@ package io.sealstore.client.internal.request;
 import static io.sealstore.client.internal.connection.GatewayConnection.RETRY_BACKOFF;
 
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -38,6 +39,7 @@ public abstract class Request {
 
   protected final Priority priority;
   final Requester requester;
+  final @Nullable String traceId;
   private long deadlineNanos;
   private State state = State.UNSENT;
   private long requestId;
@@ -57,7 +59,17 @@ public abstract class Request {
   private boolean hasUnansweredCopy;
 
   protected Request(Requester requester, Priority priority, long deadlineNanos) {
+    this(requester, priority, /* traceId= */ null, deadlineNanos);
+  }
+
+  protected Request(Requester requester, TransactionOptions options, long deadlineNanos) {
+    this(requester, options.priority(), options.traceId(), deadlineNanos);
+  }
+
+  private Request(
+      Requester requester, Priority priority, @Nullable String traceId, long deadlineNanos) {
     this.requester = requester;
+    this.traceId = traceId;
     this.priority = priority;
     this.deadlineNanos = deadlineNanos;
   }

@@ -17,6 +17,7 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.TraceIdRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
@@ -257,6 +258,9 @@ public final class RequestDispatcher {
       Peer recipient = request.needsEveryStripe() ? peer : connection.selectRecipient(peer);
       request.transitionToInFlight(
           recipient, clock.getTickNanos(), message instanceof CommitRequest);
+      if (request.traceId != null) {
+        recipient.send(new TraceIdRequest(0, request.getRequestId(), request.traceId));
+      }
       recipient.send(message);
     }
   }

@@ -20,7 +20,7 @@ abstract class AttemptRead<T> extends Request implements Runnable {
   AttemptRead(Attempt attempt, boolean isTracked) {
     super(
         attempt.transaction.getSession(),
-        attempt.transaction.getOptions().priority(),
+        attempt.transaction.getOptions(),
         attempt.transaction.getDeadlineNanos());
     this.attempt = attempt;
     this.isTracked = isTracked;

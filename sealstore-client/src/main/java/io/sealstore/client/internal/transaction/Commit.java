@@ -8,6 +8,7 @@ import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.request.Request;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
@@ -22,7 +23,6 @@ import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -95,13 +95,13 @@ final class Commit extends Request {
   /** {@code writes} must be sealed. */
   Commit(
       Session session,
-      Priority priority,
+      TransactionOptions options,
       long deadlineNanos,
       WriteBuffer writes,
       Contention contention,
       @Nullable KeyedCall<?> keyedCall,
       Listener listener) {
-    super(session, priority, deadlineNanos);
+    super(session, options, deadlineNanos);
     this.session = session;
     this.writes = writes;
     this.contention = contention;

@@ -400,8 +400,7 @@ final class ConditionalCommit implements Commit.Listener {
 
   private void sendCommit() {
     var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
-    var commit =
-        new Commit(session, options.priority(), deadlineNanos, writes, contention, keyedCall, this);
+    var commit = new Commit(session, options, deadlineNanos, writes, contention, keyedCall, this);
     commit.requireLog(readLogId);
     boolean isBarrierFirst = options.readMode() == ReadMode.BARRIER;
     if (fixedId == null) {

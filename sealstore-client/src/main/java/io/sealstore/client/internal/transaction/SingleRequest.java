@@ -12,7 +12,7 @@ abstract class SingleRequest<T> extends Request {
   final CompletableFuture<T> result = new CompletableFuture<>();
 
   SingleRequest(Session session, TransactionOptions options) {
-    super(session, options.priority(), session.computeDeadlineNanos(options));
+    super(session, options, session.computeDeadlineNanos(options));
     this.session = session;
   }
 

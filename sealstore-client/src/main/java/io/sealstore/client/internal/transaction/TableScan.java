@@ -154,7 +154,7 @@ final class TableScan {
     private byte[] resumeToken = {};
 
     Cursor(String table, int shard) {
-      super(session, options.priority(), /* deadlineNanos= */ 0);
+      super(session, options, /* deadlineNanos= */ 0);
       this.table = table;
       this.shard = shard;
     }

@@ -281,14 +281,7 @@ final class TransactionRunner<T extends @Nullable Object>
   private void commitAttempt(long snapshot) {
     var contention = new Contention(getReservationId(), !canRetry());
     var commit =
-        new Commit(
-            session,
-            options.priority(),
-            deadlineNanos,
-            attempt.writes,
-            contention,
-            keyedCall,
-            this);
+        new Commit(session, options, deadlineNanos, attempt.writes, contention, keyedCall, this);
     if (!attempt.hasSnapshot()) {
       commit.commitWithConditions(List.of(), /* isBarrierFirst= */ false);
       return;

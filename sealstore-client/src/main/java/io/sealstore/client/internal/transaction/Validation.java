@@ -26,7 +26,7 @@ final class Validation extends Request {
   Validation(Attempt attempt, ReadSet reads, Listener listener) {
     super(
         attempt.transaction.getSession(),
-        attempt.transaction.getOptions().priority(),
+        attempt.transaction.getOptions(),
         attempt.transaction.getDeadlineNanos());
     this.attempt = attempt;
     this.reads = reads;

@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.TraceIdRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.LoadTiming;
 import io.sealstore.protocol.runtime.Metrics;
@@ -56,6 +57,7 @@ public final class AdmissionControl {
   }
 
   public final CompletionTracker requests = new CompletionTracker();
+  final SlowRequestLog slowRequests;
   public final CommitCopies commitCopies = new CommitCopies();
 
   private final Environment environment;
@@ -115,6 +117,11 @@ public final class AdmissionControl {
     metrics.setGauge("gateway_connections", "Client connections", sessions::size);
     metrics.setGauge(
         "gateway_client_waiting_requests", "Transactions that wait in clients", () -> waitingCount);
+    this.slowRequests = new SlowRequestLog(environment);
+    environment.addMessageHandler(
+        TraceIdRequest.class,
+        (client, trace) ->
+            getSession(client).lastTrace = TraceIdRequest.isValid(trace.traceId()) ? trace : null);
     environment.addMessageHandler(Backlog.class, this::handleBacklog);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.scheduleRepeatedly(LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS, this::sampleLoad);

@@ -13,10 +13,13 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.TraceIdRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,11 @@ public final class ClientCall implements Consumer<ClientMessage> {
 
   private long deadlineNanos = Long.MAX_VALUE;
 
+  private final @Nullable String traceId;
+  private final long startNanos;
+  private long stageStartNanos;
+  private @Nullable Map<RequestStage, Long> nanosByStage;
+
   ClientCall(
       AdmissionControl admission,
       ClientSession session,
@@ -70,6 +78,10 @@ public final class ClientCall implements Consumer<ClientMessage> {
     this.sizeBytes = sizeBytes;
     this.cohort = cohort;
     this.measurement = measurement;
+    TraceIdRequest trace = session.lastTrace;
+    this.traceId = trace != null && trace.tracedRequestId() == requestId ? trace.traceId() : null;
+    this.startNanos = admission.slowRequests.getNowNanos();
+    this.stageStartNanos = startNanos;
   }
 
   public AdmissionControl admission() {
@@ -105,6 +117,18 @@ public final class ClientCall implements Consumer<ClientMessage> {
 
   public void setDeadline(long newDeadlineNanos) {
     deadlineNanos = newDeadlineNanos;
+  }
+
+  /** Counts the time since the end of the previous stage toward {@code stage}. */
+  public void finishStage(RequestStage stage) {
+    long nowNanos = admission.slowRequests.getNowNanos();
+    if (nowNanos - stageStartNanos >= RequestStage.MIN_DURATION_NANOS) {
+      if (nanosByStage == null) {
+        nanosByStage = new EnumMap<>(RequestStage.class);
+      }
+      nanosByStage.merge(stage, nowNanos - stageStartNanos, Long::sum);
+    }
+    stageStartNanos = nowNanos;
   }
 
   /** Returns a step of this request, whose reply does not end it. */
@@ -185,6 +209,11 @@ public final class ClientCall implements Consumer<ClientMessage> {
     }
     if (cohort != null) {
       cohort.finishRequest(!(reply instanceof Refusal));
+    }
+    long durationNanos = admission.slowRequests.getNowNanos() - startNanos;
+    if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && kind != Kind.LONG_POLL) {
+      finishStage(kind == Kind.COMMIT ? RequestStage.CHECKS : RequestStage.READER);
+      admission.slowRequests.recordRequest(this, durationNanos, nanosByStage, traceId, reply);
     }
     admission.finishCall(this);
     if (kind == Kind.READ) {

@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway.admission;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.TraceIdRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
@@ -50,6 +51,9 @@ public final class ClientSession {
 
   /** The weights that the client has been sent. */
   List<GatewayWeight> weights = List.of();
+
+  /** The trace id of the connection's next request, or of an earlier one. */
+  @Nullable TraceIdRequest lastTrace;
 
   private final Environment environment;
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>(0);
@@ -150,6 +154,7 @@ public final class ClientSession {
   private void startWaitingReads() {
     while (!waitingReads.isEmpty() && isWindowOpen()) {
       WaitingRead waiting = waitingReads.remove();
+      waiting.call().finishStage(RequestStage.QUEUE);
       activeReadCount++;
       if (acceptsReplies() && environment.getNanoTime() - waiting.deadlineNanos() < 0) {
         waiting.read().run();

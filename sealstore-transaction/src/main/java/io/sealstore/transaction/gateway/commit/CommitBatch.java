@@ -13,6 +13,7 @@ import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.gateway.admission.RequestStage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +30,16 @@ final class CommitBatch implements Append {
   @Nullable Verdicts verdicts;
 
   private final CommitBatcher batcher;
+  private final Environment environment;
   private final long incarnation;
   private final int sizeBytes;
   private final @Nullable PartReference parts;
+  private RequestStage stage = RequestStage.SEQUENCER;
 
   /** A split commit must be the only one of {@code commits}. */
   CommitBatch(CommitBatcher batcher, Environment environment, List<PendingCommit> commits) {
     this.batcher = batcher;
+    this.environment = environment;
     this.id = environment.createRequestId();
     this.sendNanos = environment.getNanoTime();
     this.incarnation = environment.getSelf().incarnation();
@@ -82,6 +86,8 @@ final class CommitBatch implements Append {
 
   @Override
   public void handlePosition(long epoch, long offset, byte[] output) {
+    finishStage();
+    stage = RequestStage.LOG;
     @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(output, commits.size());
     List<PendingCommit> passedCommits = new ArrayList<>(commits.size());
     for (int index = 0; index < commits.size(); index++) {
@@ -113,8 +119,15 @@ final class CommitBatch implements Append {
     batcher.requeueBatch(this);
   }
 
+  /** Visits the commits only if the stage was slow, because they have left the cache. */
+  void finishStage() {
+    if (environment.getEventNanoTime() - sendNanos >= RequestStage.MIN_DURATION_NANOS) {
+      commits.forEach(commit -> commit.call.finishStage(stage));
+    }
+  }
+
   /** The commit in the middle of the batch stands for all. */
-  void recordSpans(Environment environment, long offset, String readerId) {
+  void recordSpans(long offset, String readerId) {
     int weight = commits.size();
     long arrivalNanos = commits.get(weight / 2).arrivalNanos;
     Tracer tracer = environment.getTracer();

@@ -25,6 +25,7 @@ import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.gateway.admission.ClientCall;
 import io.sealstore.transaction.gateway.admission.CompletionTracker;
+import io.sealstore.transaction.gateway.admission.RequestStage;
 import io.sealstore.transaction.gateway.read.BarrierClock;
 import io.sealstore.transaction.gateway.read.ReadRouter;
 import io.sealstore.transaction.gateway.read.ReaderPool;
@@ -206,6 +207,7 @@ public final class CommitBatcher {
   }
 
   private void submitCommit(PendingCommit commit) {
+    commit.call.finishStage(RequestStage.CHECKS);
     commit.arrivalNanos = environment.getEventNanoTime();
     commit.cohort = appends.startRequest();
     if (unansweredCount++ == 0) {
@@ -283,6 +285,7 @@ public final class CommitBatcher {
   }
 
   private boolean tryDropCommit(PendingCommit commit, long nowNanos) {
+    commit.call.finishStage(RequestStage.QUEUE);
     if (!commit.call.isAbandoned(nowNanos)) {
       return false;
     }
@@ -322,6 +325,7 @@ public final class CommitBatcher {
   }
 
   void requeueBatch(CommitBatch batch) {
+    batch.finishStage();
     batches.remove(batch.id);
     batch.commits.reversed().forEach(commit -> enqueueCommit(commit, /* isFirst= */ true));
   }
@@ -362,7 +366,7 @@ public final class CommitBatcher {
     CommitBatch batch = batches.get(verdicts.batchId());
     if (batch != null) {
       if (batch.verdicts == null && TraceStage.COMMIT_APPEND.isSampled(verdicts.offset())) {
-        batch.recordSpans(environment, verdicts.offset(), readers.getNodeId(sender));
+        batch.recordSpans(verdicts.offset(), readers.getNodeId(sender));
       }
       batch.verdicts = verdicts;
       completeIfDecided(batch);
@@ -385,6 +389,7 @@ public final class CommitBatcher {
   }
 
   private void handleVerdict(PendingCommit commit, Outcome outcome) {
+    commit.call.finishStage(RequestStage.LOG);
     finishWaiting(commit, /* isCompleted= */ true);
     if (commit.parts != null && outcome.verdict() == Verdict.UNKNOWN) {
       // Rule 14: the record had no effect, probably because its parts were gone.

@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway.read;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
@@ -20,6 +21,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.gateway.admission.RequestStage;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -208,6 +210,7 @@ public final class ReadRouter {
         .barrier()
         .requestBarrier(
             offset -> {
+              RequestStage.BARRIER.finishFor(onRefusal);
               long snapshot = Position.getSnapshotAt(offset);
               long passedMillis = context.limitToRound(callMillis);
               long overdueMillis = ReadTime.computeOverdueMillis(passedMillis);
@@ -228,6 +231,9 @@ public final class ReadRouter {
                         }
                       });
             },
-            () -> onRefusal.accept(BARRIER_TIMEOUT));
+            () -> {
+              RequestStage.BARRIER.finishFor(onRefusal);
+              onRefusal.accept(BARRIER_TIMEOUT);
+            });
   }
 }

@@ -12,6 +12,7 @@ import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import io.sealstore.transaction.gateway.admission.RequestStage;
 import java.util.function.Consumer;
 
 /**
@@ -73,6 +74,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
 
   @Override
   public final void handleTimeout() {
+    RequestStage.BARRIER.finishFor(onReply);
     onReply.accept(ReadRouter.BARRIER_TIMEOUT);
   }
 
@@ -103,6 +105,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
   }
 
   final void acceptBarrier(long offset) {
+    RequestStage.BARRIER.finishFor(onReply);
     passedMillis = context.limitToRound(passedMillis);
     barrierSnapshot = Position.getSnapshotAt(offset);
   }
