@@ -4,13 +4,15 @@ import http.client
 import ipaddress
 import json
 import os
+import queue
 import random
 import socket
 import ssl
+import threading
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,6 +22,9 @@ from ._values import Json, decode_key, decode_stored_result
 
 # The time after which a silent gateway is left. Within a call, it doubles whenever it passes at that gateway.
 REQUEST_TIMEOUT_SECONDS = 3.0
+
+# After a silence, the other gateways are probed at this interval, until one answers.
+PROBE_INTERVAL_SECONDS = 0.05
 
 # A socket's timeout covers a whole sendall, so it measures silence only if a body is sent in chunks.
 CHUNK_BYTES = 64 << 10
@@ -142,6 +147,14 @@ class Gateway:
         is_forgotten = isinstance(reply, dict) and reply.get("forgotten") is True
         raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}", None, is_forgotten)
 
+    def probe_health(self, timeout_seconds: float) -> bool:
+        """Returns whether the gateway answers. A proxy reports a silent one with a status from 502 to 504."""
+        with suppress(OSError, http.client.HTTPException, UnsentRequestError):
+            with closing(self._open_connection(timeout_seconds)) as connection:
+                connection.request("GET", "/ready")
+                return connection.getresponse().status not in (502, 503, 504)
+        return False
+
     def close_connections(self) -> None:
         with suppress(IndexError):
             while True:
@@ -157,6 +170,10 @@ class Gateway:
                     connection.sock.settimeout(timeout_seconds)
                     return connection
                 connection.close()
+        return self._open_connection(timeout_seconds)
+
+    def _open_connection(self, timeout_seconds: float) -> http.client.HTTPConnection:
+        connection: http.client.HTTPConnection
         if self._tls_context:
             connection = http.client.HTTPSConnection(
                 self._host, self._port, timeout=timeout_seconds, context=self._tls_context
@@ -238,11 +255,32 @@ class Gateways:
         try:
             return self._gateways[index].post_request(operation, body, timeout_seconds, deadline)
         except (NotAppliedError, OutcomeUnknownError) as error:
-            if time.monotonic() - start_time >= timeout_seconds:
+            is_silent = time.monotonic() - start_time >= timeout_seconds
+            if is_silent:
                 deadline.silence_timeouts_by_index[index] = 2 * timeout_seconds
             if is_gateway_failure(error):
                 self._index = (index + 1) % len(self._gateways)
+                if is_silent and len(self._gateways) > 2:
+                    self._select_responsive_gateway(deadline)
             raise
+
+    def _select_responsive_gateway(self, deadline: Deadline) -> None:
+        """Probes the gateways from the current one on, and moves to the first that answers."""
+        end_time = min(deadline.end_time, time.monotonic() + REQUEST_TIMEOUT_SECONDS)
+        indexes = deque(range(len(self._gateways)))
+        indexes.rotate(-self._index)
+        responsive_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
+
+        def probe_gateway(index: int) -> None:
+            if self._gateways[index].probe_health(REQUEST_TIMEOUT_SECONDS):
+                responsive_indexes.put(index)
+
+        while (remaining_seconds := end_time - time.monotonic()) > 0:
+            if indexes:
+                threading.Thread(target=probe_gateway, args=(indexes.popleft(),), daemon=True).start()
+            with suppress(queue.Empty):
+                self._index = responsive_indexes.get(timeout=min(PROBE_INTERVAL_SECONDS, remaining_seconds))
+                return
 
 
 def is_gateway_failure(error: NotAppliedError | OutcomeUnknownError) -> bool:

@@ -60,6 +60,16 @@ class SilentDeletionHandler(CounterHandler):
             super().answer_request(request_bytes)
 
 
+class SilentHandler(CounterHandler):
+    """Answers nothing, and records the connections of POST requests."""
+
+    def do_GET(self):
+        pass
+
+    def answer_request(self, request_bytes):
+        self.server.connections.add(self.connection)
+
+
 class GatewaysTest(unittest.TestCase):
     def start_server(self, send_body=None, status=200, reply=REPLY, handler_class=CounterHandler):
         server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler_class)
@@ -154,6 +164,13 @@ class GatewaysTest(unittest.TestCase):
         silent_server = self.start_server(reply=reply, handler_class=SilentDeletionHandler)
         client = self.create_client(silent_server, self.start_server(reply=reply), timeout_seconds=6)
         self.assertEqual(client.delete_range("python-test", "partition"), 7)
+
+    def test_sends_request_to_only_one_of_several_silent_gateways(self):
+        silent_servers = [self.start_server(handler_class=SilentHandler) for _ in range(7)]
+        client = self.create_client(*silent_servers, self.start_server())
+
+        self.assertEqual(client.get_counter(KEY), 7)
+        self.assertEqual([len(server.connections) for server in silent_servers], [1] + 6 * [0])
 
     def test_ends_call_at_deadline_while_reply_keeps_arriving(self):
         def send_slowly(output):

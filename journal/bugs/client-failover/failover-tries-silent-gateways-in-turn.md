@@ -31,3 +31,5 @@ A fix needs a sign of life that is cheaper than a handshake.
 **Tests.** `GatewayProbeTest`. `SilentGatewaysScenarioTest` shows the open part, and is expected to fail.
 
 **Ended for Java** by [racing connections](../../decisions/racing-connections.md).
+
+**Ended for Python** likewise: after a silence it probes `/ready` of one more gateway every 50 ms, and takes the first that answers. Its test is `test_sends_request_to_only_one_of_several_silent_gateways`.

@@ -40,9 +40,11 @@ import org.jspecify.annotations.Nullable;
 /** Ends transactions, and looks up outcomes. */
 final class CommitHandler {
   private final Supplier<AsyncSealstoreClient> client;
+  private final QueuedKeys queuedKeys;
 
-  CommitHandler(Supplier<AsyncSealstoreClient> client) {
+  CommitHandler(Supplier<AsyncSealstoreClient> client, QueuedKeys queuedKeys) {
     this.client = client;
+    this.queuedKeys = queuedKeys;
   }
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
@@ -129,7 +131,8 @@ final class CommitHandler {
                 state == null ? Contention.NO_RESERVATION : state.getReservationId(),
                 Preconditions.convertReadSet(request.readSet()),
                 createWriter(request)),
-        state);
+        state,
+        queuedKeys);
   }
 
   private CompletionStage<TransactionResult<@Nullable Void>> commitConditionally(

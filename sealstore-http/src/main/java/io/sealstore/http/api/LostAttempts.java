@@ -28,8 +28,9 @@ final class LostAttempts {
 
   /** The conditions of {@code commit} are a read set. */
   static <T> CompletionStage<T> handleCommit(
-      CompletionStage<T> commit, @Nullable RetryState state) {
-    return commit.exceptionallyCompose(error -> failedStage(convertCommitFailure(error, state)));
+      CompletionStage<T> commit, @Nullable RetryState state, QueuedKeys queuedKeys) {
+    return commit.exceptionallyCompose(
+        error -> failedStage(convertCommitFailure(error, state, queuedKeys)));
   }
 
   /** With a deadline, the refusal of one copy is the cause of the request's unknown outcome. */
@@ -42,7 +43,8 @@ final class LostAttempts {
     return error;
   }
 
-  private static Throwable convertCommitFailure(Throwable error, @Nullable RetryState state) {
+  private static Throwable convertCommitFailure(
+      Throwable error, @Nullable RetryState state, QueuedKeys queuedKeys) {
     HttpFailure failure =
         HttpFailure.fromThrowable(findAttemptFailure(error), /* canWrite= */ true);
     Key key = failure.toBody().key();
@@ -55,6 +57,7 @@ final class LostAttempts {
     if (failure.getCode() != ErrorCode.CONFLICT && !hasMetQueue) {
       return error;
     }
-    return state == null ? failure : failure.withRetry(state.recordFailedCommit(key, hasMetQueue));
+    boolean hasQueue = hasMetQueue || (key != null && queuedKeys.hasWaiter(key.getHash()));
+    return state == null ? failure : failure.withRetry(state.recordFailedCommit(key, hasQueue));
   }
 }

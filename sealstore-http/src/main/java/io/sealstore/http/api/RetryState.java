@@ -131,6 +131,10 @@ final class RetryState {
     return reservationId;
   }
 
+  long getConflictHash() {
+    return conflictHash;
+  }
+
   boolean isConflictKey(Key key) {
     return key.getHash() == conflictHash;
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Each step passes the state through its token, as consecutive requests do. */
@@ -26,6 +27,7 @@ class RetryStateTest {
   private static final Key KEY = Key.of("seat", "hot");
   private static final Snapshot SNAPSHOT = new Snapshot(7, new Position(8191), 1234);
 
+  private final QueuedKeys queuedKeys = new QueuedKeys();
   private String token;
   private int remainingMillis = 10_000;
 
@@ -64,6 +66,22 @@ class RetryStateTest {
   }
 
   @Test
+  void queuesAtOnceOnlyWhileOthersWaitForLostKey() {
+    var firstPoll = new CompletableFuture<Boolean>();
+    var secondPoll = new CompletableFuture<Boolean>();
+    var _ = queuedKeys.addWaiter(KEY.getHash() + 1, new CompletableFuture<>());
+    assertThat(loseAttempt(1, Reason.CONFLICT).queued()).isFalse();
+
+    var _ = queuedKeys.addWaiter(KEY.getHash(), firstPoll);
+    var _ = queuedKeys.addWaiter(KEY.getHash(), secondPoll);
+    firstPoll.complete(true);
+    assertThat(loseAttempt(1, Reason.CONFLICT).queued()).isTrue();
+
+    secondPoll.completeExceptionally(new IllegalStateException());
+    assertThat(loseAttempt(1, Reason.CONFLICT).queued()).isFalse();
+  }
+
+  @Test
   void offersNoRetryAfterFinalRefusal() {
     assertThat(loseAttempt(1, Reason.OUT_OF_BOUNDS)).isNull();
   }
@@ -96,7 +114,7 @@ class RetryStateTest {
     remainingMillis -= attemptMillis;
     Throwable error =
         LostAttempts.handleCommit(
-                failedFuture(new NotAppliedException(reason, KEY, "")), parseState())
+                failedFuture(new NotAppliedException(reason, KEY, "")), parseState(), queuedKeys)
             .toCompletableFuture()
             .exceptionNow();
     Retry retry = HttpFailure.fromThrowable(error, /* canWrite= */ true).toBody().retry();
