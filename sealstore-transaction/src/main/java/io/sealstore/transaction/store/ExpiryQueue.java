@@ -30,6 +30,9 @@ final class ExpiryQueue {
    */
   private static final int CHILD_COUNT = 4;
 
+  /** A smaller heap stays in the cache, and needs no {@link RecentExpiries}. */
+  static final int MIN_BUFFERED_COUNT = 2048;
+
   private static final int PAGE_BITS = 8;
   private static final int PAGE_BYTES = ELEMENT_BYTES << PAGE_BITS;
 
@@ -45,6 +48,7 @@ final class ExpiryQueue {
 
   private final SlabAllocator allocator;
   private final RecordIndex index;
+  private final RecentExpiries recentElements = new RecentExpiries(this::addElement);
   private final LongList pages = new LongList();
   private final LongList matches = new LongList();
   private long elementCount;
@@ -62,16 +66,25 @@ final class ExpiryQueue {
     return recordCount;
   }
 
-  /** Notes the write of {@code version}. Either expiry time may be {@code NO_EXPIRY}. */
-  void updateExpiry(KeySlice key, long version, long oldMillis, long newMillis) {
-    recordCount -= oldMillis != Mutation.NO_EXPIRY ? 1 : 0;
-    if (newMillis != Mutation.NO_EXPIRY) {
-      recordCount++;
-      // A record that is loaded after a reset of log time may have expired before it.
-      boolean isDue =
-          newMillis <= time.millis() || time.isEndedByReset(version, newMillis, key::copyKey);
-      addElement(isDue ? time.millis() : newMillis, key, version);
-      removeStaleElements(EXAMINED_COUNT_PER_INSERTION);
+  /** Notes the write of a {@code version} that expires. */
+  void addRecord(KeySlice key, long version, long expiryMillis) {
+    recordCount++;
+    // A record that is loaded after a reset of log time may have expired before it.
+    boolean isDue =
+        expiryMillis <= time.millis() || time.isEndedByReset(version, expiryMillis, key::copyKey);
+    if (isDue || elementCount < MIN_BUFFERED_COUNT) {
+      addElement(isDue ? time.millis() : expiryMillis, RecordIndex.getLocator(key), version);
+    } else {
+      recentElements.addElement(expiryMillis, RecordIndex.getLocator(key), version);
+    }
+    removeStaleElements(EXAMINED_COUNT_PER_INSERTION);
+  }
+
+  /** Notes that the stored {@code record} is about to be overwritten or deleted. */
+  void removeRecord(KeySlice key, long record) {
+    if (Records.getExpiryMillis(record) != Mutation.NO_EXPIRY) {
+      recordCount--;
+      recentElements.removeElement(RecordIndex.getLocator(key), Records.getVersion(record));
     }
   }
 
@@ -79,6 +92,7 @@ final class ExpiryQueue {
     boolean isReset = newTime.getResetPosition() != time.getResetPosition();
     time = newTime;
     if (isReset) {
+      recentElements.evictIfDue(Long.MAX_VALUE);
       long maxMillis =
           time.resets().stream().mapToLong(LogTime.Reset::expiredMillis).max().orElse(0);
       lowerDueTimes(/* elementIndex= */ 0, maxMillis);
@@ -145,18 +159,20 @@ final class ExpiryQueue {
       }
       removeElement(0);
     }
-    return elementCount == 0 ? Long.MAX_VALUE : getMillis(0);
+    return Math.min(
+        recentElements.getMinDueMillis(), elementCount == 0 ? Long.MAX_VALUE : getMillis(0));
   }
 
   boolean hasDueElement(long timeMillis) {
+    recentElements.evictIfDue(timeMillis);
     return elementCount > 0 && getMillis(0) <= timeMillis;
   }
 
-  private void addElement(long expiryMillis, KeySlice key, long version) {
+  private void addElement(long expiryMillis, long keyLocator, long version) {
     if (elementCount == (long) pages.size << PAGE_BITS) {
       pages.add(allocator.allocateBlock(PAGE_BYTES));
     }
-    long locator = (RecordIndex.getLocator(key) & ~VERSION_HASH_MASK) | hashVersion(version);
+    long locator = (keyLocator & ~VERSION_HASH_MASK) | hashVersion(version);
     placeElement(elementCount++, expiryMillis, locator);
   }
 

@@ -117,6 +117,7 @@ final class RecordWriter {
 
   private void writeTombstone(Write write, long record) {
     totals.removeRecord(write.key, record);
+    expiries.removeRecord(write.key, record);
     boolean hasExpiryField = Records.hasExpiryField(record);
     long expiryMillis = Records.getExpiryMillis(record);
     int undoReference = undoLog.saveVersion(record, write.position);
@@ -129,7 +130,6 @@ final class RecordWriter {
         Records.getValueSize(record));
     if (hasExpiryField) {
       Records.setExpiryMillis(record, expiryMillis);
-      expiries.updateExpiry(write.key, write.position, expiryMillis, NO_EXPIRY);
     }
     RecordChecksums.writeChecksums(record, write.key, /* valueHash= */ 0);
   }
@@ -142,13 +142,12 @@ final class RecordWriter {
         write.expiryMillis != NO_EXPIRY || (oldRecord != NULL && Records.hasExpiryField(oldRecord));
     int sizeBytes =
         Records.HEADER_BYTES + keySize + write.valueSize + (hasExpiryField ? Long.BYTES : 0);
-    long oldExpiryMillis = NO_EXPIRY;
     int undoReference = Records.NO_UNDO;
     boolean isInPlace = false;
     if (oldRecord != NULL) {
       if (!Records.isTombstone(oldRecord)) {
         totals.removeRecord(key, oldRecord);
-        oldExpiryMillis = Records.getExpiryMillis(oldRecord);
+        expiries.removeRecord(key, oldRecord);
       } else if (key.hasSortKey()) {
         long root = RecordIndex.getRoot(Records.getPartitionHeader(oldRecord));
         OrderedIndex.clearDeletePositions(root, key, oldRecord);
@@ -186,6 +185,8 @@ final class RecordWriter {
     long valueHash = RecordChecksums.hashValue(key.bytes, write.valueOffset, write.valueSize);
     RecordChecksums.writeChecksums(record, key, valueHash);
     totals.addRecord(key, write.position, valueHash, write.valueSize, write.expiryMillis);
-    expiries.updateExpiry(key, write.position, oldExpiryMillis, write.expiryMillis);
+    if (write.expiryMillis != NO_EXPIRY) {
+      expiries.addRecord(key, write.position, write.expiryMillis);
+    }
   }
 }

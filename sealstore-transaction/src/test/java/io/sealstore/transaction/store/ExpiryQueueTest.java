@@ -30,8 +30,10 @@ class ExpiryQueueTest {
   }
 
   /** Some expiry times are past, and expired records are rewritten and deleted. */
-  @Test
-  void returnsEachStoredRecordOnceWhenItIsDue() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, ExpiryQueue.MIN_BUFFERED_COUNT})
+  void returnsEachStoredRecordOnceWhenItIsDue(int lastingCount) {
+    putLastingRecords(lastingCount);
     for (long nowMillis = 1000; nowMillis < 6000; nowMillis++) {
       setLogTime(nowMillis);
       for (int count = 0; count < 10; count++) {
@@ -48,6 +50,7 @@ class ExpiryQueueTest {
         Map<Key, Long> expected = new HashMap<>(expiryTimes);
         expected.values().removeIf(expiryMillis -> expiryMillis > limitMillis);
 
+        assertThat(expected.isEmpty() || store.findDueMillis() <= nowMillis).isTrue();
         assertThat(takeExpiryTimes(nowMillis)).isEqualTo(expected);
         assertThat(takeExpiryTimes(nowMillis)).isEmpty();
         assertThat(store.getExpiringRecordCount()).isEqualTo(expiryTimes.size());
@@ -70,8 +73,10 @@ class ExpiryQueueTest {
     assertThat(takeExpiryTimes(100)).isEqualTo(Map.of(laterKey, 1L));
   }
 
-  @Test
-  void returnsRecordThatExpiredBeforeResetOfLogTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, ExpiryQueue.MIN_BUFFERED_COUNT})
+  void returnsRecordThatExpiredBeforeResetOfLogTime(int lastingCount) {
+    putLastingRecords(lastingCount);
     Key expiredKey = Key.of("hold", "expired");
     putRecord(expiredKey, 900);
     putRecord(Key.of("hold", "lasting"), 1100);
@@ -169,6 +174,12 @@ class ExpiryQueueTest {
     store.discardSnapshotsBelow(position);
     for (int stepCount = 0; store.reclaimMemory(); stepCount++) {
       assertThat(stepCount).isLessThan(1000);
+    }
+  }
+
+  private void putLastingRecords(int count) {
+    for (int index = 0; index < count; index++) {
+      putRecord(Key.of("session", "s" + index), 1_000_000);
     }
   }
 

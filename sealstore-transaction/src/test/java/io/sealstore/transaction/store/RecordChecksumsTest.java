@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Condition;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.Validity;
 import java.lang.reflect.Field;
@@ -119,8 +118,7 @@ class RecordChecksumsTest {
   void losesNoExpiryAfterAnyFlippedBitOfItsElement() {
     try (var pool = new PagePool(StoreSettings.ofTinySizes(/* maxUndoBytes= */ 4096))) {
       var queue = new ExpiryQueue(new SlabAllocator(pool), store.getIndex());
-      queue.updateExpiry(
-          new KeySlice().wrapKey(KEY), VERSION, Mutation.NO_EXPIRY, /* newMillis= */ 1000);
+      queue.addRecord(new KeySlice().wrapKey(KEY), VERSION, /* expiryMillis= */ 1000);
 
       for (long address : new long[] {queue.getAddress(0), queue.getAddress(0) + Long.BYTES}) {
         long word = NativeMemory.getLong(address);
