@@ -1,13 +1,14 @@
-"""Measures what each fault costs a cluster that runs onsale at 70 percent of its capacity.
+"""Measures what each fault costs a cluster that runs onsale at a share of its capacity.
 
-Columns: the longest time without a commit during the fault; the p99.9 latency of its worst second;
-the seconds until one meets the latency objective; the rejected transactions; the longest time
-without a commit when the node returns; the first column for each thread, which has one gateway if
---connections equals --threads.
+Columns: the longest time without a commit during the fault; the rejected transactions; the cold
+p99 before the fault and in its worst second; the seconds until that p99 is within 1.25 times of
+before; the gap and the rejected transactions from the nodes' return until the next fault.
 """
 
 import os
+import re
 import signal
+import statistics
 import subprocess
 import time
 from pathlib import Path
@@ -15,50 +16,98 @@ from pathlib import Path
 from .cluster import ROOT_DIRECTORY, create_java_command
 from .table import Table
 from .workload import (
-    count_seconds_until_objective,
+    LOAD_FRACTION,
     find_longest_gap,
+    format_latency,
     format_outcomes,
-    format_worst_latency,
     start_below_capacity,
     wait_for_report,
 )
 
+BASELINE_SECONDS = 3
 FAULT_SECONDS = 7
-PERIOD_SECONDS = 13
-SLOW_PAUSE_SECONDS = 0.02
+# A restarted process compiles its code and catches up, and only then do its clients return.
+RESTART_SECONDS = 25
+RESUME_SECONDS = 8
+SLOW_RUN_SECONDS = 0.005
+P99_TOLERANCE_FACTOR = 1.25
 HOLE_COUNT = 5000
-# Gateway faults lie far apart, because connections return to a gateway only after 5 s or more.
-FAULTS = ["none:gateway", "kill:sequencer", "pause:sequencer", "holes:sequencer"] + [
+SITE_COUNT = 3
+FAULTS = ["none:gateway", "pause:sequencer", "kill:sequencer", "holes:sequencer"] + [
     f"{action}:{role}"
-    for action in ("kill", "pause", "slow")
+    for action in ("slow", "pause", "kill")
     for role in ("gateway", "storage", "reader")
 ]
 # Not a default, because its proxies add latency to the whole run.
 ISOLATION_FAULT = "isolate:sequencer"
+# Not defaults, because they need a --load that two sites can carry.
+SITE_FAULTS = ["pause:site", "kill:site"]
 
 
 def add_arguments(parser):
     parser.add_argument(
-        "--faults", nargs="+", choices=[*FAULTS, ISOLATION_FAULT], default=FAULTS, metavar="ACTION:ROLE"
+        "--faults",
+        nargs="+",
+        choices=[*FAULTS, ISOLATION_FAULT, *SITE_FAULTS],
+        default=FAULTS,
+        metavar="ACTION:ROLE",
+    )
+    parser.add_argument(
+        "--load", type=float, default=LOAD_FRACTION, help="the share of the capacity (%(default)s)"
     )
     parser.add_argument("--report", type=Path, help="a file for the JSON report of the bench")
-    parser.set_defaults(bench_options="--clients 2048 --connections 4 --threads 4")
+    # The remaining gateways and readers must be able to carry the load of a lost one.
+    parser.set_defaults(
+        local_options="--gateways 6 --reader-replicas 3",
+        bench_options="--clients 4096 --connections 48 --threads 6",
+    )
 
 
 def sleep_until(deadline):
     time.sleep(max(0, deadline - time.monotonic()))
 
 
-def inject_fault(action, pid, deadline):
-    """Keeps the fault in force until deadline. A slow node runs for a fifth of the time."""
+def send_signal(nodes, signal_number):
+    for node in nodes:
+        os.kill(node["pid"], signal_number)
+
+
+def inject_fault(action, nodes, deadline):
+    """Keeps the fault in force until deadline. A slow node runs for a third of the time."""
     if action == "kill":
-        os.kill(pid, signal.SIGKILL)
+        send_signal(nodes, signal.SIGKILL)
     while action in ("pause", "slow") and time.monotonic() < deadline:
-        os.kill(pid, signal.SIGSTOP)
-        sleep_until(deadline if action == "pause" else time.monotonic() + SLOW_PAUSE_SECONDS)
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(SLOW_PAUSE_SECONDS / 4)
+        send_signal(nodes, signal.SIGSTOP)
+        sleep_until(deadline if action == "pause" else time.monotonic() + 2 * SLOW_RUN_SECONDS)
+        send_signal(nodes, signal.SIGCONT)
+        time.sleep(SLOW_RUN_SECONDS)
     sleep_until(deadline)
+
+
+def get_site_index(node_id):
+    return int(node_id.rpartition("-")[2]) % SITE_COUNT
+
+
+def restart_with_sites(cluster):
+    cluster.stop_nodes()
+    cluster.config_file.write_text(
+        re.sub(
+            r"^id = .([\w-]+).$",
+            lambda match: f'{match[0]}\nsite = "site-{get_site_index(match[1])}"',
+            cluster.config_file.read_text(),
+            flags=re.MULTILINE,
+        )
+    )
+    cluster.start_nodes()
+
+
+def find_targets(cluster, role):
+    """For the role `site`, returns all nodes of the sequencer's site."""
+    if role != "site":
+        return cluster.find_nodes(role)[:1]
+    status = cluster.fetch_status()
+    site_index = get_site_index(status["sequencer"])
+    return [node for node in status["nodes"] if get_site_index(node["id"]) == site_index]
 
 
 def start_injector(cluster, class_name, *arguments):
@@ -92,28 +141,32 @@ def inject_holes(injector):
         raise SystemExit(f"the failover did not close {HOLE_COUNT} holes")
 
 
-def print_fault(table, report, fault, start_second):
-    seconds = report["timeline"][start_second : start_second + FAULT_SECONDS]
+def requires_restart(fault):
+    return fault.startswith(("kill:", "holes:"))
+
+
+def print_fault(table, report, fault, start_second, end_second):
+    timeline = report["timeline"]
     return_second = start_second + FAULT_SECONDS
-    fault_gap = find_longest_gap(report, start_second - 1, return_second - 1)
-    return_gap = find_longest_gap(report, return_second - 1, start_second + PERIOD_SECONDS - 1)
-    thread_gaps_millis = [
-        find_longest_gap(report, start_second - 1, return_second - 1, index)["durationMillis"]
-        for index in range(len(report["commitGapsByThread"]))
-    ]
+    p99s = [second["coldP99Millis"] if second["commitCount"] else float("inf") for second in timeline]
+    baseline_p99 = statistics.median(p99s[start_second - BASELINE_SECONDS : start_second])
+    fault_p99s = p99s[start_second:return_second]
     table.print_row(
         fault,
-        fault_gap["durationMillis"],
-        format_worst_latency(seconds),
-        count_seconds_until_objective(seconds),
-        sum(second["rejectionCount"] for second in seconds),
-        return_gap["durationMillis"],
-        " ".join(map(str, thread_gaps_millis)),
+        find_longest_gap(report, start_second - 1, return_second - 1)["durationMillis"],
+        sum(second["rejectionCount"] for second in timeline[start_second:return_second]),
+        format_latency(baseline_p99),
+        format_latency(max(fault_p99s)),
+        next((i for i, p99 in enumerate(fault_p99s) if p99 <= P99_TOLERANCE_FACTOR * baseline_p99), "-"),
+        find_longest_gap(report, return_second - 1, end_second - 1)["durationMillis"],
+        sum(second["rejectionCount"] for second in timeline[return_second:end_second]),
     )
 
 
 def run_benchmark(cluster, arguments):
     faults = arguments.faults
+    if set(faults) & set(SITE_FAULTS):
+        restart_with_sites(cluster)
     proxies = restart_with_proxies(cluster) if ISOLATION_FAULT in faults else None
     injectors = [
         start_injector(cluster, "HoleInjector", HOLE_COUNT)
@@ -121,26 +174,29 @@ def run_benchmark(cluster, arguments):
     ]
     # The first `status` after a build writes its class archive, which would delay the first fault.
     cluster.fetch_status()
-    start_seconds = [3 + index * PERIOD_SECONDS for index in range(len(faults))]
-    process = start_below_capacity(cluster, arguments.bench_options, start_seconds[-1] + PERIOD_SECONDS)
+    start_seconds = [BASELINE_SECONDS]
+    for fault in faults:
+        return_seconds = RESTART_SECONDS if requires_restart(fault) else RESUME_SECONDS
+        start_seconds.append(start_seconds[-1] + FAULT_SECONDS + return_seconds)
+    process = start_below_capacity(cluster, arguments.bench_options, start_seconds[-1], arguments.load)
     start_time = time.monotonic()
     for fault, start_second in zip(faults, start_seconds):
         action, role = fault.split(":")
-        node = cluster.find_nodes(role)[0]
+        sleep_until(start_time + start_second - BASELINE_SECONDS)
+        nodes = find_targets(cluster, role)
         deadline = start_time + start_second + FAULT_SECONDS
         sleep_until(start_time + start_second)
         if action == "holes":
             inject_holes(injectors.pop())
         if action == "isolate":
-            isolate_node(proxies, node["id"], deadline)
-        inject_fault(action, node["pid"], deadline)
-        if action in ("kill", "holes"):
+            isolate_node(proxies, nodes[0]["id"], deadline)
+        inject_fault(action, nodes, deadline)
+        if requires_restart(fault):
             cluster.start_nodes()
     report = wait_for_report(process, arguments.report)
 
-    table = Table(
-        17, "Fault", "Gap ms", "p99.9 ms", "Objective s", "Rejected", "Return gap ms", "Gap by thread ms"
-    )
-    for fault, start_second in zip(faults, start_seconds):
-        print_fault(table, report, fault, start_second)
-    print(format_outcomes(report))
+    titles = ("Gap ms", "Rejected", "p99 before", "Worst p99", "Back s", "Return gap", "Rejected")
+    table = Table(17, "Fault", *titles)
+    for fault, start_second, end_second in zip(faults, start_seconds, start_seconds[1:]):
+        print_fault(table, report, fault, start_second, end_second)
+    print(f"{cluster.fetch_status()['epoch'] - 1} epoch changes, {format_outcomes(report)}")

@@ -5,7 +5,7 @@ import threading
 
 from .options import list_arguments
 
-LOAD_FRACTION = 0.7
+LOAD_FRACTION = 0.75
 # The latency that the report gives to a refused or unanswered transaction.
 UNBOUNDED_MILLIS = 3_600_000
 
@@ -24,11 +24,11 @@ def start_measurement(cluster, options):
     return process
 
 
-def start_below_capacity(cluster, options, duration_seconds):
-    """Measures onsale's capacity in a closed loop, and starts it at LOAD_FRACTION of that."""
-    capacity = run_workload(cluster, "onsale", options | {"--warm-up": 15, "--duration": 10})
+def start_below_capacity(cluster, options, duration_seconds, load_fraction=LOAD_FRACTION):
+    """Measures onsale's capacity in a closed loop, and starts it at `load_fraction` of that."""
+    capacity = run_workload(cluster, "onsale", options | {"--warm-up": 25, "--duration": 10})
     print(f"capacity {capacity['commitsPerSecond']} commits/s")
-    rate = round(LOAD_FRACTION * capacity["finishedVisitsPerSecond"])
+    rate = round(load_fraction * capacity["finishedVisitsPerSecond"])
     return start_measurement(
         cluster, options | {"--rate": rate, "--warm-up": 10, "--duration": duration_seconds}
     )
@@ -53,10 +53,13 @@ def format_outcomes(report):
     )
 
 
+def format_latency(millis):
+    return "refused" if millis >= UNBOUNDED_MILLIS else round(millis)
+
+
 def format_worst_latency(seconds):
     """Returns the highest p99.9 of the given seconds."""
-    millis = max(second["p999Millis"] for second in seconds)
-    return "refused" if millis >= UNBOUNDED_MILLIS else round(millis)
+    return format_latency(max(second["p999Millis"] for second in seconds))
 
 
 def meets_objective(second):
@@ -73,10 +76,9 @@ def count_seconds_until_objective(seconds):
     return next((index for index, second in enumerate(seconds) if meets_objective(second)), "-")
 
 
-def find_longest_gap(report, from_second, to_second, thread_index=None):
+def find_longest_gap(report, from_second, to_second):
     """Returns the longest commit gap that starts in the given seconds of the measurement."""
-    gaps = report["commitGaps"] if thread_index is None else report["commitGapsByThread"][thread_index]
     return max(
-        (gap for gap in gaps if from_second <= gap["startMillis"] / 1000 < to_second),
+        (gap for gap in report["commitGaps"] if from_second <= gap["startMillis"] / 1000 < to_second),
         key=lambda gap: gap["durationMillis"],
     )
