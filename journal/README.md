@@ -48,12 +48,13 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Deriving the codec from the records](decisions/message-codec.md)
 - [Directories without a log id are adopted offline](decisions/offline-adoption.md)
 - [Snapshots that only age ends](decisions/old-snapshots.md)
+- [One latency target per queue](decisions/one-latency-target.md)
 - [One-round-trip transactions](decisions/one-round-trip.md)
 - [Online operations](decisions/online-operations.md)
 - [The on-sale with expiring holds and idempotent payments](decisions/onsale-with-expiry.md)
 - [What the tools may call success](decisions/operator-tools.md)
 - [Name resolution, host names, permissions and read errors](decisions/ordinary-environments.md)
-- [Overload](decisions/overload.md)
+- [Overload](decisions/overload.md): **superseded** in part by [One latency target per queue](decisions/one-latency-target.md)
 - [Numbering the log across epochs](decisions/positions.md)
 - [A replica owns its reserve](decisions/preallocated-capacity.md)
 - [Racing connections](decisions/racing-connections.md)
@@ -93,6 +94,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 
 - [Timing every call and command](measurements/api-timing.md)
 - [Baseline](measurements/baseline.md)
+- [The opening second and contention, in 0.1.0 and 0.2.0](measurements/contention-0.2.0.md)
 - [What the fixes of 0.3.0 cost](measurements/correctness-costs.md)
 - [Fault runs](measurements/fault-runs.md)
 - [The cost of a round trip on an event loop](measurements/gateway-cost.md)

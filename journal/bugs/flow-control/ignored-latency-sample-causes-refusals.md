@@ -1,6 +1,6 @@
 # ignored-latency-sample-causes-refusals
 
-**Found by** an independent tester (a model) of the log. **Open.** No fix was attempted, because no time remained to test one.
+**Found by** an independent tester (a model) of the log. **Ended by** [a fixed latency target](../../decisions/one-latency-target.md).
 
 **How it showed.** Fsyncs rose to 300 ms on disks of unlimited bandwidth. After one small commit, 300 writers put 40 KB each about every 1.5 s. In three runs, 384 to 414 calls were refused as `OVERLOADED` in about 10 s.
 With fsyncs of either 37 or 300 ms and a steady light load first, five runs had 0 to 295 refusals. `2405f8d8` had none in either case.
@@ -12,4 +12,4 @@ This widens [moderate-load-shrinks-window](moderate-load-shrinks-window.md).
 
 **Not tried.** To keep the discarded sample, and accept it if the first entries of the next round trip are as slow.
 
-**Tests.** In `AppendWindowTest`, `detectsNoSaturationAtLatencyOfOneSmallAppend` is expected to fail. `detectsNoSaturationAtLatencyOfTwoSmallAppends` is its control.
+**Test.** `SlowDiskLoadScenarioTest.admitsRisingLoadOnSlowDisks`.

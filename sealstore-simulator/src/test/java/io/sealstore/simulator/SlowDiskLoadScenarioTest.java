@@ -23,6 +23,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -84,6 +85,26 @@ class SlowDiskLoadScenarioTest {
     cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(commitCount).isEqualTo(startedPutCount);
+  }
+
+  /** No writes, one small commit or a moderate load precede a rise to 12 MB in flight. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 100", "60, 100000"})
+  void admitsRisingLoadOnSlowDisks(int earlierPutCount, int earlierPutBytes) {
+    SimulatedClient client = cluster.connectClient();
+    for (int step = 0; step < 60; step++) {
+      setDiskLatency(Math.min(20 * step + 20, 300));
+      startPuts(client, step >= 60 - earlierPutCount ? 1 : 0, new byte[earlierPutBytes]);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    for (int index = 0; index < 60; index++) {
+      writeRepeatedly(client, Key.of("bulk", "writer" + index));
+      cluster.runFor(Duration.ofMillis(25));
+    }
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(failureCount).isZero();
   }
 
   private void setDiskLatency(int latencyMillis) {

@@ -20,7 +20,6 @@ final class ConcurrencyLimit {
   static final int MIN_LIMIT = 512;
 
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(25);
-  private static final long OVERLOAD_QUEUE_NANOS = 2 * TARGET_QUEUE_NANOS;
 
   private static final double SMOOTHING_NANOS = 4 * LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS;
   private static final long BASE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
@@ -29,10 +28,7 @@ final class ConcurrencyLimit {
   private static final double BASE_DELAY_FACTOR = 1.5;
 
   /** Per window. It follows the load within seconds, but not the start of an overload. */
-  private static final long USUAL_DELAY_GROWTH_NANOS = MILLISECONDS.toNanos(2);
-
-  /** Lets the rate grow back at the usual delay. */
-  private static final double USUAL_DELAY_FACTOR = 1.25;
+  private static final long BASE_DELAY_GROWTH_NANOS = MILLISECONDS.toNanos(2);
 
   /** Continuing transactions can hold the count slightly above a limit of {@link #MIN_LIMIT}. */
   private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
@@ -52,10 +48,9 @@ final class ConcurrencyLimit {
   private int admittedCount;
   private int limit = UNLIMITED;
   private double completionsPerNano;
-  private double baseDelayNanos;
 
   /** The delay before the overload, which batching can keep well above that of an idle cluster. */
-  private double usualDelayNanos;
+  private double baseDelayNanos;
 
   private long windowNanos;
   private long windowRequestNanos;
@@ -104,16 +99,12 @@ final class ConcurrencyLimit {
     completionsPerNano +=
         (sampleRate - completionsPerNano) * Math.min(1, elapsedNanos / SMOOTHING_NANOS);
     updateBaseDelay(elapsedNanos, inFlightCount);
-    long queueCount = inFlightCount + waitingCount;
-    boolean hasQueue =
-        queueCount > computeCount(BASE_DELAY_FACTOR * baseDelayNanos + OVERLOAD_QUEUE_NANOS);
-    detector.addSample(elapsedNanos, sampleCount, hasQueue ? queueCount : 0);
-    // No refusal achieves less than the usual delay, so a lower target would only lower the rate.
-    double targetDelayNanos =
+    int targetCount =
         Math.max(
-            BASE_DELAY_FACTOR * baseDelayNanos + TARGET_QUEUE_NANOS,
-            USUAL_DELAY_FACTOR * usualDelayNanos);
-    limit = detector.isOverloaded() ? computeCount(targetDelayNanos) : UNLIMITED;
+            MIN_LIMIT,
+            (int) (completionsPerNano * (BASE_DELAY_FACTOR * baseDelayNanos + TARGET_QUEUE_NANOS)));
+    detector.addSample(elapsedNanos, sampleCount, inFlightCount + waitingCount, targetCount);
+    limit = detector.isOverloaded() ? targetCount : UNLIMITED;
   }
 
   /** Even a refusal costs CPU, so clients are asked to send little more than is admitted. */
@@ -136,20 +127,12 @@ final class ConcurrencyLimit {
     if (windowNanos >= BASE_WINDOW_NANOS) {
       double delayNanos = (double) windowRequestNanos / Math.max(1, windowCompletionCount);
       boolean hadNoQueue = windowRequestNanos <= MAX_UNQUEUED_COUNT * windowNanos;
+      double maxDelayNanos = baseDelayNanos + (limit == UNLIMITED ? BASE_DELAY_GROWTH_NANOS : 0);
       baseDelayNanos =
-          Math.min(
-              delayNanos, hadNoQueue ? LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS : baseDelayNanos);
-      if (limit == UNLIMITED) {
-        usualDelayNanos = Math.min(delayNanos, usualDelayNanos + USUAL_DELAY_GROWTH_NANOS);
-      }
+          Math.min(delayNanos, hadNoQueue ? LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS : maxDelayNanos);
       windowNanos = 0;
       windowRequestNanos = 0;
       windowCompletionCount = 0;
     }
-  }
-
-  /** Returns the count in flight at which a request would take {@code delayNanos}. */
-  private int computeCount(double delayNanos) {
-    return Math.max(MIN_LIMIT, (int) (completionsPerNano * delayNanos));
   }
 }

@@ -2,29 +2,25 @@ package io.sealstore.transaction.gateway.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.protocol.runtime.Timing;
+
 /**
- * Distinguishes an overload, which must be refused, from the backlog of a stall, which must drain.
- * An overload starts when a queue grows quickly or does not shrink, and ends when few requests are
- * refused. See journal/decisions/overload.md.
+ * Distinguishes an overload, which must be refused, from the backlog of a stall, which must drain,
+ * and from a higher latency, which no refusal lowers. An overload starts when the work above one
+ * latency target grows quickly or does not shrink, and ends when few requests are refused. See
+ * journal/decisions/one-latency-target.md.
  */
 final class OverloadDetector {
-  /** In service time. After a stall a queue still grows, while the JVMs recompile their code. */
-  private static final long MAX_GROWTH_NANOS = MILLISECONDS.toNanos(200);
+  /** A queue of less work is no overload, and one that has grown by as much is. */
+  private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(175);
 
-  private static final long GROWTH_DETECTION_NANOS = MILLISECONDS.toNanos(150);
-
-  /** A queue drains if it falls to {@link #DRAINING_RATIO} of its length within this time. */
-  private static final long DRAINING_NANOS = MILLISECONDS.toNanos(1000);
+  /** In this time a queue must drain, and throttled clients send enough to be refused again. */
+  private static final long PERIOD_NANOS = Timing.MAX_LAG_NANOS;
 
   private static final double DRAINING_RATIO = 0.9;
 
   /** The limits of an overload refuse some requests at every fluctuation of a normal load. */
   private static final double TOLERATED_REFUSAL_SHARE = 0.1;
-
-  private static final double SMOOTHING_NANOS = MILLISECONDS.toNanos(500);
-
-  /** Outlasts the time for which throttled clients send too little to be refused. */
-  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1000);
 
   private boolean isOverloaded;
   private double completionsPerNano;
@@ -46,16 +42,19 @@ final class OverloadDetector {
     initialQueueCount = 0;
   }
 
-  /** {@code queueCount} is the queue's length at the end of the sample, or 0 if it is short. */
-  void addSample(long elapsedNanos, int completionCount, long queueCount) {
+  /**
+   * @param queueCount the unanswered requests at the end of the sample
+   * @param unqueuedCount how many of them the path holds without a queue
+   */
+  void addSample(long elapsedNanos, int completionCount, long queueCount, long unqueuedCount) {
     completionsPerNano +=
         (completionCount - completionsPerNano * elapsedNanos)
-            / Math.max(SMOOTHING_NANOS, (double) elapsedNanos);
+            / Math.max(PERIOD_NANOS / 2.0, (double) elapsedNanos);
     refusalAgeNanos += elapsedNanos;
-    if (hasStandingQueue(elapsedNanos, queueCount)
-        || refusalCount > TOLERATED_REFUSAL_SHARE * completionsPerNano * RECOVERY_NANOS) {
+    if (hasStandingQueue(elapsedNanos, queueCount > unqueuedCount ? queueCount : 0)
+        || refusalCount > TOLERATED_REFUSAL_SHARE * completionsPerNano * PERIOD_NANOS) {
       startRecoveryPeriod(/* isOverloadedNow= */ true);
-    } else if (refusalAgeNanos >= RECOVERY_NANOS) {
+    } else if (refusalAgeNanos >= PERIOD_NANOS) {
       startRecoveryPeriod(/* isOverloadedNow= */ false);
     }
   }
@@ -72,8 +71,9 @@ final class OverloadDetector {
       queueAgeNanos = 0;
       return false;
     }
-    queueAgeNanos += elapsedNanos;
-    boolean isGrowing = queueCount - initialQueueCount > completionsPerNano * MAX_GROWTH_NANOS;
-    return queueAgeNanos >= (isGrowing ? GROWTH_DETECTION_NANOS : DRAINING_NANOS);
+    double targetCount = completionsPerNano * TARGET_LATENCY_NANOS;
+    queueAgeNanos = queueCount > targetCount ? queueAgeNanos + elapsedNanos : 0;
+    boolean isGrowing = queueCount - initialQueueCount > targetCount;
+    return queueAgeNanos >= (isGrowing ? TARGET_LATENCY_NANOS / 2 : PERIOD_NANOS);
   }
 }

@@ -205,6 +205,19 @@ class AdmissionControlTest {
     assertThat(maxDelayMillis).isLessThan(250);
   }
 
+  /** As when a checkpoint slows the fsyncs of disks that have bandwidth left. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 100, 150})
+  void refusesNothingWhileLatencyIsHighButBelowTarget(int delayMillis) {
+    var source = new Source(NORMAL, 90);
+    runMillis(2000, source);
+    baseDelayMillis = delayMillis;
+
+    runMillis(5000, source);
+
+    assertThat(source.refusalCount).isZero();
+  }
+
   @Test
   void boundsBytesDuringLongStall() {
     var source = new Source(NORMAL, 60);
