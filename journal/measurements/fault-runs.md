@@ -1,6 +1,6 @@
 # Fault runs
 
-[The last section](#version-020) has the runs behind the [manual's summary](../../docs/fault-testing.md#what-a-fault-costs). The others are of version 0.1.0, before
+[The last section](#version-040) has the runs behind the [manual's summary](../../docs/fault-testing.md#what-a-fault-costs). The first are of version 0.1.0, before
 [failover by completion](../decisions/end-to-end-failover.md), which removed the gradual return, and [rolling checkpoints](../decisions/rolling-checkpoints.md).
 
 ## What a fault costs
@@ -150,3 +150,27 @@ The objective was **missed**: the cold p99 was 28.5 ms, and 1,251 of 1,800 secon
 - From minute 2 to minute 17, with checkpoints and trims throughout, all but 5 seconds had a cold p99 within 25 ms.
 - Minutes 18 to 29 had up to 55 ms, and then the latency fell again. Little else ran on the machine for most of that time, and the fault run's low capacity followed it.
   A busy host is the guess; it was not traced.
+
+## Version 0.4.0
+
+The product of `cec51e00`, on a 32-core AMD EPYC virtual machine that ran nothing else. Each group of rows is one run on a new cluster. None had a refusal, a timeout or an unknown outcome, and every audit passed.
+"Back" is the first second whose cold p99 is within 1.25 times of before. That p99 varies between 10 and 50 ms without a fault, so the column is noisy: after the sequencer's pause, the third second had 14 ms against a limit of 13.
+
+| Capacity; load, 1,000 commits/s | Fault | Gap, ms | p99 before | Worst p99 | Back, s | Gap at the return, ms |
+|---|---|--:|--:|--:|--:|--:|
+| 180; 139 | pause:sequencer | **429** | 11 | 614 | **5** | 21 |
+| | kill:sequencer | 89 | 15 | 206 | 1 | 14 |
+| 245; 175 | slow:gateway | 36 | 35 | 324 | 2 | 8 |
+| | slow:reader | 7 | 16 | 14 | 0 | 34 |
+| | pause:gateway | 7 | 14 | 426 | 1 | 8 |
+| 199; 150 | pause:storage | 29 | 13 | 32 | 4 | 39 |
+| | pause:reader | 6 | 12 | 11 | 0 | 7 |
+| | kill:storage | 11 | 12 | 17 | 2 | 28 |
+| 204; 157 | kill:gateway | 12 | 15 | 18 | 0 | 32 |
+| | kill:reader | 8 | 11 | 12 | 0 | 17 |
+| 159; 90 | pause:site | 482 | 13 | 655 | 1 | 21 |
+| | kill:site | 110 | 10 | 188 | 2 | 32 |
+| 238; 217 | none, at the closed loop's visits per second | 49 | 18 | 142 | | |
+
+The capacity is that of a closed loop with 4,096 clients, which varies by half between runs and understates what an open loop carries.
+The paused sequencer misses its target by 29 ms: 333 ms of silence, and then the 90 ms of a killed one. A shorter timeout was not tried, because [false suspicions](../decisions/failure-detection-as-one-mechanism.md#a-sequencer-that-is-busy-not-slow) under overload cost more.
