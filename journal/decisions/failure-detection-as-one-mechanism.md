@@ -71,3 +71,20 @@ A gateway polls one reader that does not serve per 20 ms. So if 400 readers star
 The failure domain could have served as the site. But by default it is the host, and a gateway would then always read from the reader beside it, whatever its load. So `site` is a key of its own.
 Readers first returned to a local replica only at a new layout. After a site's return, a quarter of all reads and pushes then still crossed sites, so they now return every second.
 In `SiteScenarioTest`, with 20 ms between sites, under 1% cross, and the loss of the sequencer's site delays no transaction by 600 ms. The fixed delays of hedging and of pushes do not follow the round trip yet.
+
+## A sequencer that is busy, not slow
+
+On separate machines at overload, without a fault, the epoch changed 14 times in 7 minutes. The rule above allowed one move per overload, and each move cost three or four epochs:
+the successor got the whole backlog with cold code, was declared down or stalled within a second, left the layout servers, and rejoined.
+The simulator had hidden both, because its CPUs have no limit.
+
+| Option | Result |
+|---|---|
+| Ten minutes between two moves | Still one useless move, at the peak of the load |
+| Subtract the loop's CPU time from the round trip | A saturated loop that gets 80% of a CPU still looks slow. Not built. |
+| **A sequencer whose loop has used over half a CPU for 5 s is never slow** | Chosen. A starved process gets less, and still hands over. |
+
+The cost is that a busy sequencer stays behind a congested network until commits stall. A saturated socket thread beside an idle loop still counts as slow.
+
+A new sequencer also gets 1 s of silence and twice the stall timeout, until commits complete a second after its start. In that run, the successors that were declared down adopted the next epoch within 0.2 s.
+If it does pause in that second, the gap is 1 s instead of 0.4 s.

@@ -9,6 +9,7 @@ import io.sealstore.protocol.log.ReaderHealth;
 import io.sealstore.protocol.log.SequencerHealth;
 import io.sealstore.protocol.log.StorageHealth;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** What the roles of one node report to the controllers in its heartbeats. */
 public final class NodeHealth {
@@ -35,6 +36,9 @@ public final class NodeHealth {
 
   /** Sequencer or standby: its median round trip to f+1 replicas. */
   public long quorumLatencyNanos = SequencerHealth.UNKNOWN_LATENCY_NANOS;
+
+  /** The CPU time of the event loop, when called on it. Heartbeats omit it. */
+  public LongSupplier loopCpuNanos = () -> 0;
 
   /** Storage: whether the disk has been opened, so that the node answers a seal promptly. */
   public boolean isStorageReady;

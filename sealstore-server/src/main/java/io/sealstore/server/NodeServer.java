@@ -349,6 +349,7 @@ public final class NodeServer {
         .getCounter("process_failed_incarnations", "Incarnations that ended with an exception")
         .add(restartCount);
     var context = NodeContext.create(environment, reloader.getCluster().toTopology());
+    context.health().loopCpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
     reloader.attachTo(host, context);
     roleStarter.accept(context, disk);
     AccessGuard.attachTo(host, context, httpSettings::setSettings);

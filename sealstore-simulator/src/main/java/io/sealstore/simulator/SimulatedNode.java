@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -86,6 +87,11 @@ public final class SimulatedNode {
 
   public Health getHealth() {
     return context == null || hasFormerLog() ? Health.UNKNOWN : context.health().createSnapshot();
+  }
+
+  /** Makes the running incarnation measure that its event loop uses {@code percent} of a CPU. */
+  public void setCpuUtilization(int percent) {
+    requireNonNull(context).health().loopCpuNanos = () -> simulation.getNanoTime() / 100 * percent;
   }
 
   /** Returns whether the running incarnation belongs to the log that the cluster has abandoned. */

@@ -62,6 +62,46 @@ class SlowSequencerScenarioTest {
   }
 
   @Test
+  void staysThroughRepeatedOverloadsThatSaturateItsLoop() {
+    cluster.getSequencer().setCpuUtilization(70);
+
+    for (int round = 0; round < 3; round++) {
+      varyDelays(node -> node.equals(cluster.getSequencer()) ? 60 : 0, /* seconds= */ 15);
+      varyDelays(_ -> 0, /* seconds= */ 15);
+    }
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void leavesProcessThatGetsThirdOfCpu() {
+    SimulatedNode sequencer = cluster.getSequencer();
+    sequencer.setCpuUtilization(33);
+
+    varyDelays(node -> node.equals(sequencer) ? 20 : 0, /* seconds= */ 15);
+
+    assertThat(cluster.getSequencer()).isNotEqualTo(sequencer);
+  }
+
+  /** The pause stands for one iteration of its loop, in which it handles the whole backlog. */
+  @Test
+  void keepsSuccessorThatIsSilentInItsFirstSecond() {
+    cluster.getSequencer().kill();
+    cluster.waitUntil(() -> cluster.getLayout().epoch() == 2, SimulatedCluster.RECOVERY_TIMEOUT);
+    cluster.runFor(Duration.ofMillis(50));
+    SimulatedNode successor = cluster.getSequencer();
+    candidates.getFirst().start();
+    cluster.runFor(Duration.ofMillis(200));
+
+    successor.pause();
+    cluster.runFor(Duration.ofMillis(800));
+    successor.resume();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getSequencer()).isEqualTo(successor);
+  }
+
+  @Test
   void leavesSlowMachineAfterOverloadHasEnded() {
     varyDelays(node -> node.equals(cluster.getSequencer()) ? 60 : 0, /* seconds= */ 120);
     varyDelays(_ -> 0, /* seconds= */ 20);

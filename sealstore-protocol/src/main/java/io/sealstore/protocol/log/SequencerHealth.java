@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * @param nextOffset the lowest offset that has not been granted
  * @param watermark the lowest offset that has not been released
- * @param quorumLatencyNanos its median round trip to f+1 replicas, also as a standby
+ * @param quorumLatencyNanos its median round trip to f+1 replicas, also as a standby, or 0 while it
+ *     is a busy sequencer
  */
 public record SequencerHealth(long nextOffset, long watermark, long quorumLatencyNanos) {
   /** The latency of a node that has too few measurements, or that no quorum answers. */

@@ -77,6 +77,7 @@ public final class NodeMonitor {
   /** The last time at which this server heard fewer than f+1 layout servers. */
   private long isolatedNanos;
 
+  private boolean isSequencerNew;
   private long witnessedWatermark = Layout.FIRST_OFFSET;
 
   public NodeMonitor(
@@ -115,6 +116,11 @@ public final class NodeMonitor {
 
   public void setFailedReconnectListener(Runnable listener) {
     failedReconnectListener = listener;
+  }
+
+  /** A new sequencer gets a longer timeout, because it takes the whole backlog with cold code. */
+  void setSequencerNew(boolean isNew) {
+    isSequencerNew = isNew;
   }
 
   /** A server that is cut off suspects nobody, and starts all timeouts anew when it reconnects. */
@@ -241,6 +247,9 @@ public final class NodeMonitor {
   }
 
   private long getSilenceTimeoutNanos(Observation observation) {
+    if (isSequencerNew && observation.nodeId.equals(cluster.getLayout().sequencer().nodeId())) {
+      return settings.stallTimeoutNanos();
+    }
     return observation.sendsKeepAlives
         ? settings.getSequencerSilenceTimeoutNanos()
         : settings.silenceTimeoutNanos();

@@ -13,6 +13,7 @@ import io.sealstore.protocol.log.GatewayState;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.runtime.Backoff;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the epoch by whether commits and reads complete, and tells each gateway how the others do.
@@ -72,8 +74,10 @@ public final class ProgressMonitor {
   /** Most clients would otherwise move to the few working gateways just before all work again. */
   private boolean isMoveExpected;
 
-  /** If new epochs do not help, they become rarer. */
+  /** If new epochs do not help, they become rarer. It is positive until a new sequencer works. */
   private int endedEpochCount;
+
+  private @Nullable Member sequencer;
 
   public ProgressMonitor(
       NodeContext context,
@@ -151,6 +155,7 @@ public final class ProgressMonitor {
       progressNanos = nowNanos;
       if (nowNanos - epochStartNanos > settings.stallTimeoutNanos()) {
         endedEpochCount = 0;
+        monitor.setSequencerNew(false);
       }
     }
     if (!isStalled || !workingGatewayIds.isEmpty() || (!isLogStalled() && !isEveryShardServed())) {
@@ -225,6 +230,11 @@ public final class ProgressMonitor {
     if (shouldEndEpoch) {
       endedEpochCount++;
     }
+    if (sequencer != null && !sequencer.equals(layout.sequencer())) {
+      endedEpochCount = Math.max(1, endedEpochCount);
+      monitor.setSequencerNew(true);
+    }
+    sequencer = layout.isBootstrapped() ? layout.sequencer() : null;
     shouldEndEpoch = false;
     epochStartNanos = clock.getNanoTime();
     watermark = layout.startOffset();

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures how long a node with the sequencer role needs to hear from f+1 replicas of a stripe, as
- * it must for each commit. It reports the median of the last rounds.
+ * it must for each commit. It reports the median of the last rounds, or 0 while it is a busy
+ * sequencer, whose delay would follow the role to any other machine.
  */
 final class QuorumLatencyProbe {
   private static final int ROUND_COUNT = 50;
@@ -28,6 +29,7 @@ final class QuorumLatencyProbe {
   private static final class Round {
     long echoId;
     long dueNanos;
+    long startCpuNanos;
     int replyCount;
     long latencyNanos = SequencerHealth.UNKNOWN_LATENCY_NANOS;
   }
@@ -59,10 +61,17 @@ final class QuorumLatencyProbe {
     if (stripes.isEmpty()) {
       return;
     }
-    context.health().quorumLatencyNanos =
-        rounds.stream().mapToLong(round -> round.latencyNanos).sorted().toArray()[ROUND_COUNT / 2];
-    rounds.removeFirst();
     var round = new Round();
+    round.startCpuNanos = context.health().loopCpuNanos.getAsLong();
+    long medianNanos =
+        rounds.stream().mapToLong(past -> past.latencyNanos).sorted().toArray()[ROUND_COUNT / 2];
+    Round oldest = rounds.removeFirst();
+    // A starved process gets less than half of a CPU, and a saturated one more.
+    boolean isBusySequencer =
+        cluster.getLayout().sequencer().equals(environment.getSelf())
+            && oldest.echoId != 0
+            && 2 * (round.startCpuNanos - oldest.startCpuNanos) > dueNanos - oldest.dueNanos;
+    context.health().quorumLatencyNanos = isBusySequencer ? 0 : medianNanos;
     round.echoId = environment.createRequestId();
     round.dueNanos = dueNanos;
     rounds.addLast(round);
