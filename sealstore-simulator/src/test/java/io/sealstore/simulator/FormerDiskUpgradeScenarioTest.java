@@ -96,7 +96,7 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     runCurrentLog();
     mountFormerDirectories();
 
-    checkRefusal("node=storage-3 has logId=");
+    checkRefusal("node=storage-3 has logId=", this::assertSpareKeepsFormerLog);
   }
 
   @ParameterizedTest
@@ -393,6 +393,27 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
 
   /** The command refuses the former directories, and so do their nodes once they are left out. */
   private void checkRefusal(String expectedReason) throws IOException {
+    checkRefusal(
+        expectedReason,
+        () -> assertThat(formerDirectories.keySet()).noneMatch(UpgradeScenario::hasOpenedDisk));
+  }
+
+  /** Each incarnation opens its disk under its own log id, and fails once it hears the others. */
+  private void assertSpareKeepsFormerLog() {
+    SimulatedNode spare = cluster.getNode("storage-3");
+    long failureCount = simulation.getPathCounts().get("node_failed_incarnations");
+    for (int step = 0; step < 500; step++) {
+      cluster.runFor(Duration.ofMillis(10));
+      assertThat(cluster.getLayout().stripes()).noneMatch(stripe -> stripe.hasNode(spare.getId()));
+    }
+    assertThat(simulation.getPathCounts().get("node_failed_incarnations"))
+        .isGreaterThan(failureCount);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    assertThatThrownBy(cluster::adoptDirectories).hasMessageContaining("node=storage-3 has logId=");
+    cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  private void checkRefusal(String expectedReason, Runnable exclusionCheck) throws IOException {
     assertThatThrownBy(cluster::adoptDirectories)
         .isInstanceOf(IncompatibleDiskException.class)
         .hasMessageContaining(expectedReason);
@@ -404,7 +425,7 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     startFormerNodes();
 
     assertThat(simulation.getPathCounts()).containsKey("node_failed_incarnations");
-    assertThat(formerDirectories.keySet()).noneMatch(UpgradeScenario::hasOpenedDisk);
+    exclusionCheck.run();
     emptyFormerDirectories();
     checkRecords(cluster);
   }
