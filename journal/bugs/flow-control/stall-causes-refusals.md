@@ -21,8 +21,8 @@ The second collapse of the real run did not appear; the simulator's CPUs have no
 **Fix.** The client's window is also full at 16,384 unanswered commits, so new transactions wait there. A lower limit would stop reads
 sooner in an outage of the log. It was not measured on real processes.
 
-**What remains.** The byte limits of a gateway (C32) still refuse the backlog of larger commits, of over three such connections, or of transactions without reads.
-That is a stated limit. C31 promises to queue a short stall, and C32 gives the size of that queue: a gateway's memory is finite, so some rate exceeds any size. The refusals have no effect.
-8,000 commits/s of 8 KB on one connection, with the same pause, had 2,524. A client's window could count bytes instead, but then one large commit would hold back the reads of its connection, and several connections would still be refused.
+**Second fix.** 8,000 commits/s of 8 KB on one connection, with the same pause, still had 2,524 refusals. The window now counts 8 MiB, with 512 bytes to 64 KiB per commit, so that one large commit holds back no read.
 
-**Tests.** `BusyClientScenarioTest.refusesNothingAfterShortStallOfSequencer` and its control `refusesNothingWithoutStall`. `refusesNoLargerCommitAfterShortStallOfSequencer` is expected to fail.
+**Limit.** A gateway's memory is finite, so its byte limits still refuse the backlog of many such connections, or of commits above 128 KiB. The manual states them.
+
+**Tests.** In `BusyClientScenarioTest`, `refusesNothingAfterShortStallOfSequencer`, `refusesNoLargerCommitAfterShortStallOfSequencer` and their controls.

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One connection starts transactions at a fixed rate while a node stalls or restarts. */
 class BusyClientScenarioTest {
@@ -56,7 +55,6 @@ class BusyClientScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("stall-causes-refusals: the backlog exceeds the bytes of one connection")
   void refusesNoLargerCommitAfterShortStallOfSequencer() {
     valueBytes = 8000;
     assertNoRefusalInStall(/* countPerMilli= */ 8);

@@ -55,7 +55,7 @@ public abstract class Request {
   private @Nullable Refusal lastRefusal;
   private long refusedPassedMillis;
   private boolean isThrottleable;
-  private boolean isCommit;
+  private int commitBytes;
   private boolean hasUnansweredCopy;
 
   protected Request(Requester requester, Priority priority, long deadlineNanos) {
@@ -237,7 +237,7 @@ public abstract class Request {
     requester.throttle.addWaitingRequest(this);
   }
 
-  final void transitionToInFlight(Peer peer, long tickNanos, boolean isCommit) {
+  final void transitionToInFlight(Peer peer, long tickNanos, ClientMessage message) {
     leaveUnsent(State.IN_FLIGHT);
     recipient = peer;
     connectionGeneration = requester.connection.getGeneration();
@@ -246,10 +246,8 @@ public abstract class Request {
     if (isThrottleable) {
       requester.throttle.addUnanswered(1);
     }
-    this.isCommit = isCommit;
-    if (isCommit) {
-      requester.throttle.addUnansweredCommits(1);
-    }
+    commitBytes = Throttle.getCommitBytes(message);
+    requester.throttle.addUnansweredCommitBytes(commitBytes);
   }
 
   final void transitionToUnsent(boolean isAnswered) {
@@ -261,9 +259,7 @@ public abstract class Request {
       if (isThrottleable) {
         requester.throttle.addUnanswered(-1);
       }
-      if (isCommit) {
-        requester.throttle.addUnansweredCommits(-1);
-      }
+      requester.throttle.addUnansweredCommitBytes(-commitBytes);
     }
     state = State.UNSENT;
   }

@@ -257,7 +257,7 @@ public final class RequestDispatcher {
       }
       Peer recipient = request.needsEveryStripe() ? peer : connection.selectRecipient(peer);
       request.transitionToInFlight(
-          recipient, clock.getTickNanos(), message instanceof CommitRequest);
+          recipient, clock.getTickNanos(), message);
       if (request.traceId != null) {
         recipient.send(new TraceIdRequest(0, request.getRequestId(), request.traceId));
       }

@@ -2,7 +2,9 @@ package io.sealstore.client.internal.request;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.LoadTiming;
@@ -22,11 +24,14 @@ public final class Throttle {
   /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */
   private static final int MAX_UNANSWERED_COUNT = 1024;
 
-  /**
-   * Reads can complete while the log stalls. So many small commits stay below the bytes that a
-   * gateway admits from one connection.
-   */
-  private static final int MAX_UNANSWERED_COMMIT_COUNT = 16 * MAX_UNANSWERED_COUNT;
+  /** Reads can complete while the log stalls. A gateway admits twice as much from a connection. */
+  private static final int MAX_UNANSWERED_COMMIT_BYTES = 8 << 20;
+
+  /** A gateway's overhead per request. */
+  private static final int MIN_COMMIT_BYTES = 512;
+
+  /** A few large commits must not hold back the other transactions of their connection. */
+  private static final int MAX_COMMIT_BYTES = 64 << 10;
 
   private static final int MIN_WINDOW_COUNT = 256;
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(20);
@@ -42,7 +47,7 @@ public final class Throttle {
   private long periodStartNanos;
   private long intervalStartNanos;
   private int unansweredCount;
-  private int unansweredCommitCount;
+  private long unansweredCommitBytes;
   private int servedCount;
 
   private long nextReportNanos = Long.MIN_VALUE;
@@ -79,7 +84,7 @@ public final class Throttle {
 
   /** Returns whether further requests must wait in the client. */
   boolean isWindowFull() {
-    return unansweredCount >= windowCount || unansweredCommitCount >= MAX_UNANSWERED_COMMIT_COUNT;
+    return unansweredCount >= windowCount || unansweredCommitBytes >= MAX_UNANSWERED_COMMIT_BYTES;
   }
 
   void addWaitingRequest(Request request) {
@@ -102,9 +107,17 @@ public final class Throttle {
     unansweredCount += count;
   }
 
-  /** Like {@link #addUnanswered}, for a commit. */
-  void addUnansweredCommits(int count) {
-    unansweredCommitCount += count;
+  /** Returns the part of the window of commits that {@code message} takes. */
+  static int getCommitBytes(ClientMessage message) {
+    return message instanceof CommitRequest commit
+        ? Math.min(
+            Math.max(commit.transaction().getEncoded().length, MIN_COMMIT_BYTES), MAX_COMMIT_BYTES)
+        : 0;
+  }
+
+  /** Like {@link #addUnanswered}, for the result of {@link #getCommitBytes}. */
+  void addUnansweredCommitBytes(int sizeBytes) {
+    unansweredCommitBytes += sizeBytes;
   }
 
   /** Records how long the gateway took to serve a request. */
