@@ -70,7 +70,10 @@ A gateway polls one reader that does not serve per 20 ms. So if 400 readers star
 
 The failure domain could have served as the site. But by default it is the host, and a gateway would then always read from the reader beside it, whatever its load. So `site` is a key of its own.
 Readers first returned to a local replica only at a new layout. After a site's return, a quarter of all reads and pushes then still crossed sites, so they now return every second.
-In `SiteScenarioTest`, with 20 ms between sites, under 1% cross, and the loss of the sequencer's site delays no transaction by 600 ms. The fixed delays of hedging and of pushes do not follow the round trip yet.
+In `SiteScenarioTest`, with 20 ms between sites, under 1% cross, and the loss of the sequencer's site delays no transaction by 600 ms.
+
+The fixed delays of hedging and of pushes do not follow the round trip, and we expected that to matter. With 40, 70, 100 and 150 ms the epoch and all weights stayed, and the slowest transaction took
+3.5 to 3.8 round trips. Only at 150 ms did each gateway append up to four entries again. So they stay fixed: an early hedge costs one more confirmation, and pushes stay within a site.
 
 ## A sequencer that is busy, not slow
 

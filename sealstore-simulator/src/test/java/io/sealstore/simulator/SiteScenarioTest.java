@@ -17,6 +17,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One cluster across three sites that are 20 ms apart. Each has every role, and two clients. */
 class SiteScenarioTest {
@@ -52,6 +54,19 @@ class SiteScenarioTest {
     assertThat(cluster.getNodes(Role.GATEWAY))
         .allMatch(node -> node.getHealth().gateway().weight() == GatewayWeight.FULL);
     assertMaxLatency(Duration.ofMillis(150));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {70, 150})
+  void keepsEpochAcrossDistantRegions(int roundTripMillis) {
+    cluster.getNetwork().setSiteRoundTrip(Duration.ofMillis(roundTripMillis));
+    cluster.runFor(Duration.ofSeconds(5));
+    clientsBySite.values().forEach(clients -> clients.forEach(SteadyClient::resetMeasurements));
+
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+    assertMaxLatency(Duration.ofMillis(4L * roundTripMillis));
   }
 
   @Test
