@@ -11,7 +11,7 @@
 **Cost.** Without a key, the command waits 5 s for a silent node, and each node sees one failed handshake.
 
 **Still open.** If no up-to-date node answers (add-authority-trusts-only-answering-node), nothing tells an outdated directory from a current one. A refusal would leave no remedy for a lost key and expired certificates, with which no node starts.
-With an `authority.pem`, no node is asked. We first assumed that only an outdated key matches an outdated file. Two later testers (models) showed that the current one matches the file from before step 3 too
-(add-authority-with-current-key-revives-revoked-key). That case has no test of its own. A fix was not attempted: the same check would work, but would make every rotation use the network, and refuse a repeat of step 1 before `ca.crt` is copied.
+With an `authority.pem`, no node was asked. We first assumed that only an outdated key matches an outdated file. Two later testers (models) showed that the current one matches the file from before step 3 too
+(add-authority-with-current-key-revives-revoked-key). So the nodes are now asked with a key too. Their authorities must then be the first ones of the file, which accepts a repeat of step 1 before `ca.crt` is copied, but no retired authority.
 
 **Tests.** `SecureClusterTest.addsNoAuthorityToTrustFileThatNodesDoNotUse`. `CredentialIssuerTest.addsNoAuthorityToOutdatedDirectoryWithoutSigningKey` is expected to fail.

@@ -82,7 +82,7 @@ final class CredentialsCommand {
   static final class AddAuthority extends Subcommand {
     @Override
     List<Path> writeFiles(CredentialIssuer issuer) throws IOException {
-      issuer.checkTrustFileIfKeyIsMissing();
+      issuer.checkTrustFile();
       return List.of(issuer.addAuthority());
     }
   }

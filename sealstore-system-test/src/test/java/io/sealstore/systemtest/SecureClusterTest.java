@@ -197,6 +197,14 @@ class SecureClusterTest {
       Files.writeString(trustFile, nodeAuthority);
       runCommand("credentials", "add-authority", "--config", clusterFile).assertSuccess();
 
+      // With the current key, a repeat is accepted, but not a file that has a retired authority.
+      runCommand("credentials", "add-authority", "--config", clusterFile).assertSuccess();
+      String currentAuthorities = Files.readString(trustFile);
+      Files.writeString(trustFile, untrustedAuthority + currentAuthorities);
+      runCommand("credentials", "add-authority", "--config", clusterFile)
+          .assertFailure("copy ca.crt from a node");
+      Files.writeString(trustFile, currentAuthorities);
+
       target.killNodes();
       Files.delete(copyDirectory.resolve("authority.pem"));
       runCommand("credentials", "add-authority", "--config", clusterFile).assertSuccess();

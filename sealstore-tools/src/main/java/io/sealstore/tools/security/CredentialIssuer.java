@@ -134,31 +134,27 @@ public final class CredentialIssuer {
   }
 
   /**
-   * Without the signing key, only the nodes can reveal an outdated file of authorities. Fails if
-   * any node answers with other authorities. A cluster whose certificates have expired cannot
-   * start, so no answer is required.
+   * Only the nodes can reveal an outdated file of authorities, so this fails if any answers with
+   * others. With the signing key, they may lack the newest, which a repeated step has added. A
+   * cluster whose certificates have expired cannot start, so no answer is required.
    */
-  public void checkTrustFileIfKeyIsMissing() throws IOException {
-    if (Files.exists(authorityFile)) {
-      return;
-    }
-    Set<Principal> localNames =
-        Set.copyOf(
-            readTrustedCertificates().stream()
-                .map(X509Certificate::getSubjectX500Principal)
-                .toList());
+  public void checkTrustFile() throws IOException {
+    List<? extends Principal> localNames =
+        readTrustedCertificates().stream().map(X509Certificate::getSubjectX500Principal).toList();
+    boolean hasKey = Files.exists(authorityFile);
     List<String> differingNodeIds =
         config.nodes().parallelStream()
             .filter(node -> {
               Set<Principal> names = AuthorityProbe.fetchAuthorityNames(node.address());
-              return !names.isEmpty() && !names.equals(localNames);
+              int count = hasKey ? Math.min(names.size(), localNames.size()) : localNames.size();
+              return !names.isEmpty() && !names.equals(Set.copyOf(localNames.subList(0, count)));
             })
             .map(NodeConfig::id)
             .toList();
     if (!differingNodeIds.isEmpty()) {
       throw new IllegalArgumentException(
           ("file=%s has other authorities than nodes=%s; give every node the ca.crt of the latest"
-                  + " rotation step, then copy ca.crt from a node")
+                  + " rotation step, then copy ca.crt from a node. Stop a node that logs 'Keeping the previous credentials', because it cannot load a new ca.crt")
               .formatted(trustFile, differingNodeIds));
     }
   }
