@@ -6,6 +6,6 @@
 
 **Cause.** The JVM replaces invalid bytes by that character before `main` runs. The command refuses it, because different keys would otherwise name one record.
 
-**Open,** and not attempted, for lack of time. A fix needs the original bytes of the arguments. `import` and `--value-file` accept the character.
+**Fix.** The command accepts the character if its original bytes in `/proc/self/cmdline` are UTF-8. Other systems still refuse it.
 
-**Test.** `RecordCommandsTest.acceptsReplacementCharacterInArgument` is expected to fail.
+**Test.** `RecordCommandsTest.acceptsReplacementCharacterInArgument`.

@@ -6,7 +6,6 @@
 
 **Cause.** Only the errors of the option parser give 2. The client library checks these values, and its exception counts as any other failure.
 
-**Open,** and not attempted, for lack of time. The commands have no effect, so what code 1 promises holds.
-Each command needs its own checks, because `IllegalArgumentException` also reports other failures, such as an invalid line of an `import`.
+**Fix.** `IllegalArgumentException` also reports other failures, such as an invalid cluster file. So only the record commands and `outcome` report it as a usage error, and only once their client exists.
 
-**Test.** `RecordCommandsTest.exitsWithUsageCodeForInvalidValue` is expected to fail.
+**Test.** `RecordCommandsTest.exitsWithUsageCodeForInvalidValue`.

@@ -1,10 +1,15 @@
 package io.sealstore.cli;
 
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The options of the commands that connect to a cluster. */
 final class ConfigOption extends ClusterFileOption {
@@ -22,6 +27,24 @@ final class ConfigOption extends ClusterFileOption {
 
   @Option(names = "--insecure", description = INSECURE_DESCRIPTION)
   boolean isInsecureAllowed;
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
+  /** An operation whose only invalid input can be the arguments of the command. */
+  interface ClientOperation {
+    void runOperation(SealstoreClient client) throws IOException;
+  }
+
+  /** Reports an argument that the client library rejects as a usage error. */
+  void runWithClient(Access requiredAccess, ClientOperation operation) throws IOException {
+    SealstoreClient client = SealstoreClient.connect(loadClientConfig(requiredAccess));
+    try (client) {
+      operation.runOperation(client);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(command.commandLine(), e.getMessage(), e);
+    }
+  }
 
   /** The default identity is the one that is named after {@code requiredAccess}. */
   ClientConfig loadClientConfig(Access requiredAccess) {

@@ -1,8 +1,8 @@
 package io.sealstore.cli;
 
 import io.sealstore.Position;
-import io.sealstore.client.SealstoreClient;
 import io.sealstore.transport.security.Access;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -23,18 +23,20 @@ final class OutcomeCommand implements Callable<Integer> {
   String transactionId;
 
   @Override
-  public Integer call() {
-    try (var client = SealstoreClient.connect(config.loadClientConfig(Access.READ_WRITE))) {
-      Optional<Position> position = client.resolveOutcome(transactionId);
-      if (position.isPresent()) {
-        long value = position.get().value();
-        output.printResult(
-            Map.of("committed", true, "position", value),
-            "Committed at position " + position.get() + ".");
-      } else {
-        output.printResult(Map.of("committed", false), "Not applied, and it never will be.");
-      }
-    }
+  public Integer call() throws IOException {
+    config.runWithClient(
+        Access.READ_WRITE,
+        client -> {
+          Optional<Position> position = client.resolveOutcome(transactionId);
+          if (position.isPresent()) {
+            long value = position.get().value();
+            output.printResult(
+                Map.of("committed", true, "position", value),
+                "Committed at position " + position.get() + ".");
+          } else {
+            output.printResult(Map.of("committed", false), "Not applied, and it never will be.");
+          }
+        });
     return ExitCode.OK;
   }
 }

@@ -65,10 +65,9 @@ final class RecordCommands {
 
     @Override
     public final Integer call() throws IOException {
-      Key key = Key.of(table, partitionKey, sortKey);
-      try (var client = SealstoreClient.connect(config.loadClientConfig(getRequiredAccess()))) {
-        runOperation(client, key);
-      }
+      config.runWithClient(
+          getRequiredAccess(),
+          client -> runOperation(client, Key.of(table, partitionKey, sortKey)));
       return ExitCode.OK;
     }
 

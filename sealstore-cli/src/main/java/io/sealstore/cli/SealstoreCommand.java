@@ -3,10 +3,13 @@ package io.sealstore.cli;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.server.Build;
 import io.sealstore.tools.bulk.IncompleteImportException;
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -88,7 +91,7 @@ public final class SealstoreCommand implements IVersionProvider {
             .anyMatch("--json"::equals);
     for (String argument : arguments) {
       // The JVM has replaced the invalid bytes, so different keys would name one record.
-      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0 && !isCommandLineUtf8()) {
         printError(
             "argument=\""
                 + argument
@@ -125,6 +128,16 @@ public final class SealstoreCommand implements IVersionProvider {
       exitCode = LOST_OUTPUT_EXIT_CODE;
     }
     System.exit(exitCode);
+  }
+
+  /** Returns false where the system does not show the original bytes of the arguments. */
+  private static boolean isCommandLineUtf8() {
+    try {
+      var _ = Files.readString(Path.of("/proc/self/cmdline"));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Override

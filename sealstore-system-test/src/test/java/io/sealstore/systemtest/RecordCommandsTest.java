@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Valid and invalid requests to one cluster without faults. */
@@ -186,13 +185,14 @@ class RecordCommandsTest {
   }
 
   @Test
-  @ExpectedToFail("invalid-argument-exits-with-1")
   void exitsWithUsageCodeForInvalidValue() throws Exception {
     assertThat(cluster.runSubcommand("scan", "table", "key", "--limit=0").exitCode()).isEqualTo(2);
+    assertThat(cluster.runSubcommand("delete", "$system", "key").exitCode()).isEqualTo(2);
+    assertThat(cluster.runSubcommand("get", "table", "k".repeat(1025)).exitCode()).isEqualTo(2);
+    assertThat(cluster.runSubcommand("outcome", "malformed").exitCode()).isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail("replacement-character-refused")
   void acceptsReplacementCharacterInArgument() throws Exception {
     runShell("put text key --value $'\\xef\\xbf\\xbd'").assertSuccess();
   }
