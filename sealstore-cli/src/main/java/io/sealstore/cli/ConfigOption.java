@@ -1,5 +1,7 @@
 package io.sealstore.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.transport.security.Access;
@@ -29,7 +31,7 @@ final class ConfigOption extends ClusterFileOption {
   boolean isInsecureAllowed;
 
   @Spec(Spec.Target.MIXEE)
-  CommandSpec command;
+  @Nullable CommandSpec command;
 
   /** An operation whose only invalid input can be the arguments of the command. */
   interface ClientOperation {
@@ -42,7 +44,7 @@ final class ConfigOption extends ClusterFileOption {
     try (client) {
       operation.runOperation(client);
     } catch (IllegalArgumentException e) {
-      throw new ParameterException(command.commandLine(), e.getMessage(), e);
+      throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
     }
   }
 

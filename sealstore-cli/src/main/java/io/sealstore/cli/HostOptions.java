@@ -65,6 +65,12 @@ final class HostOptions {
       description = "By default, one gateway each.")
   List<String> gatewayHosts = new ArrayList<>();
 
+  @Option(
+      names = "--elastic-gateways",
+      paramLabel = "N",
+      description = "Of the gateways, the last N run only when they are needed (0).")
+  int elasticGatewayCount;
+
   /** Returns {@code shape}, where absent options default to one node per role-specific host. */
   LocalTopology selectTopology(TopologyOptions shape) {
     LocalTopology minimum = shape.applyTo(LocalTopology.createDefault(shape.getTolerance()));
@@ -125,6 +131,14 @@ final class HostOptions {
               new Address(host, port + 1));
       nodes.add(hostAndSite.length == 1 ? placed : placed.withSite(hostAndSite[1]));
     }
+    if (elasticGatewayCount < 0 || elasticGatewayCount >= topology.gatewayCount()) {
+      throw new IllegalArgumentException(
+          "elastic-gateways=%d is not in 0..%d"
+              .formatted(elasticGatewayCount, topology.gatewayCount() - 1));
+    }
+    nodes
+        .subList(nodes.size() - elasticGatewayCount, nodes.size())
+        .replaceAll(NodeConfig::toElasticGateway);
     return new ClusterConfig(
         clusterId,
         topology.tolerance(),

@@ -112,12 +112,16 @@ final class OperationCommands {
               : nodeIds;
       var localCluster = new LocalCluster(config.clusterFile.toAbsolutePath().resolveSibling("."));
       try (var admin = new ClusterAdmin(clientConfig)) {
-        new RollingRestart(
-                admin, new LocalSupervisor(localCluster), timeout.getTimeout(), System.err::println)
-            .restartNodes(selectedIds, Duration.ofSeconds(gatewayWarmUpSeconds));
+        List<String> restartedIds =
+            new RollingRestart(
+                    admin,
+                    new LocalSupervisor(localCluster),
+                    timeout.getTimeout(),
+                    System.err::println)
+                .restartNodes(selectedIds, Duration.ofSeconds(gatewayWarmUpSeconds));
+        output.printResult(
+            Map.of("restartedNodes", restartedIds), "Restarted " + restartedIds.size() + " nodes.");
       }
-      output.printResult(
-          Map.of("restartedNodes", selectedIds), "Restarted " + selectedIds.size() + " nodes.");
       return ExitCode.OK;
     }
   }

@@ -17,8 +17,20 @@ public record Topology(
    * @param failureDomain nodes with the same value can fail together
    * @param shard the shard of the node's reader, if it has that role
    * @param site nodes with the same value prefer each other; empty in a cluster without sites
+   * @param isElastic whether it is a gateway whose absence is no fault
    */
-  public record Node(String id, List<Role> roles, String failureDomain, int shard, String site) {
+  public record Node(
+      String id,
+      List<Role> roles,
+      String failureDomain,
+      int shard,
+      String site,
+      boolean isElastic) {
+    /** Creates a node that is not elastic. */
+    public Node(String id, List<Role> roles, String failureDomain, int shard, String site) {
+      this(id, roles, failureDomain, shard, site, /* isElastic= */ false);
+    }
+
     /** Creates a node of a cluster without sites. */
     public Node(String id, List<Role> roles, String failureDomain, int shard) {
       this(id, roles, failureDomain, shard, "");
@@ -38,6 +50,11 @@ public record Topology(
 
   public List<Node> getNodes(Role role) {
     return nodes.stream().filter(node -> node.hasRole(role)).toList();
+  }
+
+  /** Returns the nodes with {@code role} on which the cluster's redundancy can rely. */
+  public List<Node> getPermanentNodes(Role role) {
+    return getNodes(role).stream().filter(node -> !node.isElastic()).toList();
   }
 
   public List<String> getNodeIds(Role role) {

@@ -33,7 +33,8 @@ final class ListenAddresses {
         resolveAddress(node.address(), node.listenAddress(), usesTls),
         httpAddress == null ? null : resolveAddress(httpAddress, node.httpListenAddress(), usesTls),
         node.site(),
-        node.probeAddress());
+        node.probeAddress(),
+        node.elastic());
   }
 
   /**

@@ -207,6 +207,7 @@ class HttpFaultTest {
             new Address("0.0.0.0", running.address().port()),
             null,
             null,
+            null,
             null);
     ClientConfig config = addNode(ClientConfig.load(cluster.getClusterFile()), node, node.id());
     var limits = HttpLimits.ofResources(128 << 20, /* descriptorCount= */ 16);

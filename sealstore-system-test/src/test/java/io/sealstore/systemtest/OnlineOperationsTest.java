@@ -7,17 +7,22 @@ import io.sealstore.Key;
 import io.sealstore.checker.HistoryChecker;
 import io.sealstore.checker.workload.Workload;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -55,6 +60,67 @@ class OnlineOperationsTest {
       }
       cluster.runSubcommand("status", "--wait").assertSuccess();
     }
+  }
+
+  @Test
+  void usesElasticGatewayWhileItRunsWithoutReload() throws Exception {
+    try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(0))) {
+      var supervisor = new LocalCluster(directory);
+      addNodes(cluster, 1, /* shard= */ 0);
+      for (String id : List.of("elastic-1", "elastic-2")) {
+        var address = new Address("127.0.0.1", cluster.getBasePort() + nodes.size());
+        nodes.add(
+            new NodeConfig(id, address, List.of(Role.GATEWAY), "data/" + id, null, null, null)
+                .toElasticGateway());
+      }
+      new ClusterConfig("elastic", 0, 1, 1, null, nodes).save(cluster.getClusterFile());
+      supervisor.launchNode("node-1");
+      cluster.runSubcommand("bootstrap").assertSuccess();
+      assertHealthyWithNodeCount(cluster, 1);
+
+      ClientConfig config = ClientConfig.load(cluster.getClusterFile());
+      try (var admin = new ClusterAdmin(config);
+          var client = SealstoreClient.connect(config.withPreferredGateway("elastic-1"));
+          var increments = new IncrementLoop(client)) {
+        supervisor.launchNode("elastic-1");
+        waitUntilBatchesAreAppended(admin, "elastic-1");
+        assertHealthyWithNodeCount(cluster, 2);
+
+        JsonNode restart =
+            cluster.runSubcommand("restart", "--json", "elastic-1", "elastic-2").parseJson();
+        assertThat(restart.get("restartedNodes")).hasSize(1);
+        waitUntilBatchesAreAppended(admin, "elastic-1");
+
+        supervisor.terminateNode("elastic-1");
+        assertHealthyWithNodeCount(cluster, 1);
+        increments.finishAndCheck();
+      }
+    }
+  }
+
+  private static void assertHealthyWithNodeCount(ProcessCluster cluster, int nodeCount)
+      throws Exception {
+    cluster.runSubcommand("status", "--wait").assertSuccess();
+    cluster.waitUntilStatus(
+        status -> status.get("healthy").asBoolean() && status.get("nodes").size() == nodeCount);
+  }
+
+  private static void waitUntilBatchesAreAppended(ClusterAdmin admin, String nodeId)
+      throws Exception {
+    Polling.waitUntil(
+        Duration.ofMinutes(1),
+        () ->
+            admin
+                    .fetchMetrics(nodeId)
+                    .thenApply(reply ->
+                        reply.samples().stream()
+                            .anyMatch(sample ->
+                                sample.name().equals("gateway_batches_total")
+                                    && sample.value() > 20))
+                    .exceptionally(_ -> false)
+                    .join()
+                ? Optional.empty()
+                : Optional.of("node=" + nodeId + " has appended too few batches"));
   }
 
   @Test

@@ -18,6 +18,9 @@ final class ConfigChecks {
     checkGroups(topology, Role.STORAGE, topology.stripeCount(), groupSize);
     checkGroups(topology, Role.SEQUENCER, 1, 1);
     checkGroups(topology, Role.GATEWAY, 1, 1);
+    if (topology.getPermanentNodes(Role.GATEWAY).isEmpty()) {
+      throw new IllegalArgumentException("all gateways have elastic=true; at least one must not");
+    }
     Set<Integer> servedShards = new HashSet<>();
     for (Topology.Node reader : topology.getNodes(Role.READER)) {
       checkRange(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpListenAddress the same for {@code httpAddress}
  * @param site the zone or data center of the node, which replaces {@code failureDomain}
  * @param probeAddress what the node binds to serve only its health and readiness, without TLS
+ * @param elastic whether the node is a gateway that runs only when it is needed; by default not
  */
 public record NodeConfig(
     @JsonProperty(required = true) String id,
@@ -33,7 +34,8 @@ public record NodeConfig(
     @Nullable Address listenAddress,
     @Nullable Address httpListenAddress,
     @Nullable String site,
-    @Nullable Address probeAddress) {
+    @Nullable Address probeAddress,
+    @Nullable Boolean elastic) {
 
   /** Rejects values that are wrong regardless of the other nodes. */
   public NodeConfig {
@@ -67,6 +69,10 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "probe_address=" + probeAddress + " of node id=" + id + " is another of its addresses");
     }
+    if (Objects.requireNonNullElse(elastic, false) && !roles.equals(List.of(Role.GATEWAY))) {
+      throw new IllegalArgumentException(
+          "node id=" + id + " has elastic=true and roles=" + roles + ", expected only a gateway");
+    }
     if (httpListenAddress != null && httpAddress == null) {
       throw new IllegalArgumentException(
           "node id="
@@ -97,6 +103,7 @@ public record NodeConfig(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -113,7 +120,8 @@ public record NodeConfig(
         listenAddress,
         httpListenAddress,
         site,
-        probeAddress);
+        probeAddress,
+        elastic);
   }
 
   /** Returns this node in {@code newSite}, which is also its failure domain. */
@@ -129,7 +137,25 @@ public record NodeConfig(
         listenAddress,
         httpListenAddress,
         newSite,
-        probeAddress);
+        probeAddress,
+        elastic);
+  }
+
+  /** Returns this gateway as one that runs only when it is needed. */
+  public NodeConfig toElasticGateway() {
+    return new NodeConfig(
+        id,
+        address,
+        roles,
+        dataDirectory,
+        failureDomain,
+        shard,
+        httpAddress,
+        listenAddress,
+        httpListenAddress,
+        site,
+        probeAddress,
+        true);
   }
 
   /** Returns whether the node hosts {@code role}. */
@@ -154,6 +180,7 @@ public record NodeConfig(
         roles,
         Objects.requireNonNullElse(failureDomain, defaultDomain),
         Objects.requireNonNullElse(shard, 0),
-        Objects.requireNonNullElse(site, ""));
+        Objects.requireNonNullElse(site, ""),
+        Objects.requireNonNullElse(elastic, false));
   }
 }

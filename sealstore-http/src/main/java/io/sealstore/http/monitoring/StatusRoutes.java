@@ -104,6 +104,14 @@ public final class StatusRoutes {
             (statusReplies, metricsReplies) -> {
               Optional<ClusterStatus> status =
                   ClusterStatus.selectNewest(statusReplies.stream().map(StatusReply::status));
+              // An elastic gateway that does not run is absent from the status.
+              status.ifPresent(found ->
+                  cluster.toTopology().nodes().stream()
+                      .filter(node ->
+                          node.isElastic()
+                              && found.nodes().stream()
+                                  .noneMatch(other -> other.member().nodeId().equals(node.id())))
+                      .forEach(node -> roles.remove(node.id())));
               return new Overview(
                   cluster.clusterId(),
                   timeMillis,

@@ -3,7 +3,6 @@ package io.sealstore.log.layout;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.status.TrimLeases;
-import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.FinalizeRequest;
@@ -45,7 +44,7 @@ final class UpgradeFinalizer {
   }
 
   private Optional<String> findRefusal(int version) {
-    List<String> nodeIds = cluster.getTopology().nodes().stream().map(Topology.Node::id).toList();
+    List<String> nodeIds = monitor.listExpectedNodeIds();
     List<String> downIds = nodeIds.stream().filter(id -> !monitor.isUp(id)).toList();
     if (!downIds.isEmpty()) {
       return Optional.of(

@@ -44,12 +44,14 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The administrative operations on one cluster. */
@@ -138,14 +140,31 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
-  /** Asks all nodes in parallel. A node that does not answer is reported as down. */
+  /**
+   * Asks all nodes in parallel. A node that does not answer is reported as down, except an elastic
+   * gateway that the layout servers do not hear either.
+   */
   public StatusReport fetchStatus() {
     var nodeReplies = config.nodes().stream().map(this::fetchNodeStatus).toList();
     Optional<ClusterStatus> newestStatus = fetchNewestStatus();
-    List<StatusReport.Node> nodes = nodeReplies.stream().map(CompletableFuture::join).toList();
+    Set<String> expectedIds = listExpectedNodeIds(newestStatus);
+    List<StatusReport.Node> nodes =
+        nodeReplies.stream()
+            .map(CompletableFuture::join)
+            .filter(node -> node.up() || expectedIds.contains(node.id()))
+            .toList();
     return newestStatus
         .map(status -> StatusReport.fromClusterStatus(status, nodes, config.tolerance()))
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
+  }
+
+  private Set<String> listExpectedNodeIds(Optional<ClusterStatus> status) {
+    return status
+        .map(found -> Redundancy.listExpectedNodes(config, found))
+        .orElseGet(config.toTopology()::nodes)
+        .stream()
+        .map(Topology.Node::id)
+        .collect(Collectors.toSet());
   }
 
   /** Returns when the cluster has all of its configured nodes and its full redundancy. */

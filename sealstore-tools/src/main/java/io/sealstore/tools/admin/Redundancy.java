@@ -64,8 +64,15 @@ final class Redundancy {
         : Optional.of(formatProblem(Problem.ofCutLinks(links)));
   }
 
+  /** Returns the configured nodes, except the elastic gateways that do not run. */
+  static List<Topology.Node> listExpectedNodes(ClusterConfig config, ClusterStatus status) {
+    return config.toTopology().nodes().stream()
+        .filter(node -> !node.isElastic() || findNode(status, node.id()).isPresent())
+        .toList();
+  }
+
   private static Optional<String> findUnavailableNode(ClusterConfig config, ClusterStatus status) {
-    for (NodeConfig node : config.nodes()) {
+    for (Topology.Node node : listExpectedNodes(config, status)) {
       Optional<NodeStatus> nodeStatus = findNode(status, node.id());
       if (nodeStatus.isEmpty()) {
         return Optional.of(
@@ -116,7 +123,8 @@ final class Redundancy {
       ClusterConfig config, ClusterStatus status, String nodeId) {
     NodeConfig node = config.getNode(nodeId);
     for (Role role : List.of(Role.SEQUENCER, Role.GATEWAY)) {
-      if (config.toTopology().getNodeIds(role).equals(List.of(nodeId))) {
+      if (listExpectedNodes(config, status).stream()
+          .noneMatch(other -> other.hasRole(role) && !other.id().equals(nodeId))) {
         return Optional.of("no other node has role=" + role);
       }
     }

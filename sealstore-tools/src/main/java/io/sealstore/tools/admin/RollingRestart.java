@@ -2,6 +2,7 @@ package io.sealstore.tools.admin;
 
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.RestartRequest;
@@ -59,14 +60,18 @@ public final class RollingRestart {
   /**
    * Waits for {@code gatewayWarmUp} between two gateways. Until the JIT compiler has seen requests,
    * a gateway has a fraction of its capacity, and would refuse the load of the next one.
+   *
+   * @return the restarted nodes, which exclude the elastic gateways that did not run
    */
-  public void restartNodes(List<String> nodeIds, Duration gatewayWarmUp)
+  public List<String> restartNodes(List<String> nodeIds, Duration gatewayWarmUp)
       throws IOException, InterruptedException {
     List<String> remainingIds = new ArrayList<>();
     nodeIds.stream().distinct().forEach(nodeId -> remainingIds.add(config.getNode(nodeId).id()));
     ClusterStatus status = waitUntilRestartable(remainingIds, null);
-    while (!remainingIds.isEmpty()) {
+    List<String> restartedIds = new ArrayList<>();
+    while (retainRunningNodes(remainingIds, status)) {
       String nodeId = selectNode(remainingIds, status);
+      restartedIds.add(nodeId);
       progress.accept("Restarting " + nodeId);
       remainingIds.remove(nodeId);
       requestRestart(nodeId);
@@ -80,6 +85,14 @@ public final class RollingRestart {
         status = waitUntilRestartable(remainingIds, null);
       }
     }
+    return restartedIds;
+  }
+
+  /** Returns whether any of {@code nodeIds} remains. */
+  private boolean retainRunningNodes(List<String> nodeIds, ClusterStatus status) {
+    nodeIds.retainAll(
+        Redundancy.listExpectedNodes(config, status).stream().map(Topology.Node::id).toList());
+    return !nodeIds.isEmpty();
   }
 
   /**
@@ -141,7 +154,9 @@ public final class RollingRestart {
           }
           result.set(status);
           if (stoppedMember != null
-              && status.nodes().stream().anyMatch(node -> node.member().equals(stoppedMember))) {
+              && Redundancy.findNode(status, stoppedMember.nodeId())
+                  .filter(node -> !node.member().equals(stoppedMember))
+                  .isEmpty()) {
             return Optional.of(
                 "node=" + stoppedMember.nodeId() + " has not been started again by its supervisor");
           }

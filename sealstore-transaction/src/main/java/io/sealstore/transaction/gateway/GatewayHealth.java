@@ -203,7 +203,8 @@ final class GatewayHealth {
             .mapToInt(Map.Entry::getValue)
             .filter(weight -> weight > GatewayWeight.UNAVAILABLE && weight < GatewayWeight.FULL)
             .count();
-    return 4 * slowCount >= context.getTopology().getNodes(Role.GATEWAY).size();
+    return 4 * slowCount
+        >= context.getTopology().getNodes(Role.GATEWAY).size() - countUnavailableGateways();
   }
 
   /** A probe that waited through an outage says nothing about speed. */

@@ -256,8 +256,7 @@ public final class RequestDispatcher {
         return;
       }
       Peer recipient = request.needsEveryStripe() ? peer : connection.selectRecipient(peer);
-      request.transitionToInFlight(
-          recipient, clock.getTickNanos(), message);
+      request.transitionToInFlight(recipient, clock.getTickNanos(), message);
       if (request.traceId != null) {
         recipient.send(new TraceIdRequest(0, request.getRequestId(), request.traceId));
       }

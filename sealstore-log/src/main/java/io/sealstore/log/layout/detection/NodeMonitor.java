@@ -162,6 +162,14 @@ public final class NodeMonitor {
         && !isUp(nodeId);
   }
 
+  /** Returns the configured nodes, except the elastic gateways that are not up. */
+  public List<String> listExpectedNodeIds() {
+    return cluster.getTopology().nodes().stream()
+        .filter(node -> !node.isElastic() || isUp(node.id()))
+        .map(Topology.Node::id)
+        .toList();
+  }
+
   List<String> listLiveNodeIds(Role role) {
     return cluster.getNodeIds(role).stream().filter(this::isUp).toList();
   }

@@ -19,7 +19,7 @@ final class DomainReporter {
   static List<Problem> listProblems(Topology topology) {
     Map<String, List<Topology.Node>> nodesByGroup = new LinkedHashMap<>();
     nodesByGroup.put("sequencers", topology.getNodes(Role.SEQUENCER));
-    nodesByGroup.put("gateways", topology.getNodes(Role.GATEWAY));
+    nodesByGroup.put("gateways", topology.getPermanentNodes(Role.GATEWAY));
     topology.getNodes(Role.READER).stream()
         .collect(groupingBy(Topology.Node::shard, TreeMap::new, toList()))
         .forEach((shard, nodes) -> nodesByGroup.put("readers of shard=" + shard, nodes));

@@ -102,9 +102,8 @@ public final class StatusReporter {
     }
     addFullLayoutServers(problems);
     List<NodeStatus> nodes =
-        cluster.getTopology().nodes().stream()
-            .map(node ->
-                monitor.getNodeStatus(node.id()).withHealth(lags.getVerifiedHealth(node.id())))
+        monitor.listExpectedNodeIds().stream()
+            .map(nodeId -> monitor.getNodeStatus(nodeId).withHealth(lags.getVerifiedHealth(nodeId)))
             .toList();
     long trimOffset =
         nodes.stream()
