@@ -121,17 +121,20 @@ public final class Benchmark {
         Measurement.decode(rendezvous.waitForData("follower-results", 0)));
   }
 
-  /** Returns once the leader has prepared the data and all generators have joined. */
+  /** Returns once all generators have joined and the leader has prepared the data. */
   private void prepareData(Rendezvous rendezvous) throws InterruptedException {
-    if (generator.isLeader()) {
-      workload.prepareData(store, progress);
-    }
     if (generator.count() > 1) {
       progress.accept("waiting for the other generators");
       rendezvous.joinRun(
           "%s, form=%s, generators=%d, %s"
               .formatted(
                   workload.getClass().getSimpleName(), getForm(), generator.count(), options));
+      ((Workload.Divisible) workload).loadShare(store, generator, progress);
+    }
+    if (generator.isLeader()) {
+      workload.prepareData(store, progress);
+    }
+    if (generator.count() > 1) {
       distributeRunNumbers(rendezvous);
     }
   }

@@ -11,7 +11,7 @@ public record Generator(int index, int count) {
     }
   }
 
-  /** Returns whether this generator loads the data and audits all of it. */
+  /** Returns whether this generator completes the data and audits all of it. */
   boolean isLeader() {
     return index == 0;
   }

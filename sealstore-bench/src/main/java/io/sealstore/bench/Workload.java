@@ -13,6 +13,9 @@ public interface Workload {
 
   /** A workload whose clients can be divided among several generators. */
   interface Divisible extends Workload {
+    /** Loads a part of the absent data, before the leader's {@link #prepareData} loads the rest. */
+    void loadShare(Store store, Generator generator, Consumer<String> progress);
+
     /** Replaces {@link #prepareData} on a follower, whose leader has allocated {@code ids}. */
     void prepareFollower(RunIds ids);
 

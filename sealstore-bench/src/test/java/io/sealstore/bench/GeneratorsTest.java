@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.bench.BenchReport.CommitGap;
 import io.sealstore.bench.onsale.OnsaleForm;
+import io.sealstore.bench.onsale.OnsaleWorkload;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.MemoryStore;
 import io.sealstore.bench.store.Store;
@@ -72,6 +73,22 @@ class GeneratorsTest {
       assertThat(report.violations()).isEmpty();
       assertThat(report.commitsPerSecond()).isPositive();
       assertThat(follower.get()).isEqualTo(report);
+    }
+  }
+
+  @Test
+  void completesDataAfterSharesOfOnlySomeGenerators() {
+    var workload = new OnsaleWorkload(OPTIONS.scale());
+    workload.loadShare(store, new Generator(0, 3), _ -> {});
+    int firstShareCount = store.getRecords().size();
+    workload.loadShare(store, new Generator(2, 3), _ -> {});
+    assertThat(store.getRecords()).hasSizeBetween(firstShareCount * 3 / 2, firstShareCount * 5 / 2);
+
+    workload.prepareData(store, _ -> {});
+
+    try (var expected = new MemoryStore()) {
+      new OnsaleWorkload(OPTIONS.scale()).prepareData(expected, _ -> {});
+      assertThat(store.getRecords().keySet()).isEqualTo(expected.getRecords().keySet());
     }
   }
 

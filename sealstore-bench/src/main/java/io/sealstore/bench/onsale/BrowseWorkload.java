@@ -1,6 +1,7 @@
 package io.sealstore.bench.onsale;
 
 import io.sealstore.bench.Driver;
+import io.sealstore.bench.Generator;
 import io.sealstore.bench.RunIds;
 import io.sealstore.bench.Session;
 import io.sealstore.bench.Violations;
@@ -30,6 +31,11 @@ public final class BrowseWorkload implements Workload.Divisible {
   @Override
   public void prepareData(Store store, Consumer<String> progress) {
     onsale.prepareData(store, progress);
+  }
+
+  @Override
+  public void loadShare(Store store, Generator generator, Consumer<String> progress) {
+    onsale.loadShare(store, generator, progress);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.sealstore.bench.store.BlockingOperations.decodeCount;
 import static io.sealstore.bench.store.BlockingOperations.encodeCount;
 
 import io.sealstore.Key;
+import io.sealstore.bench.Generator;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.Store;
 import java.util.List;
@@ -49,21 +50,34 @@ final class OnsaleData {
     if (loadedCount >= stadium.getEventCount()) {
       return loadedCount;
     }
-    long startNanos = System.nanoTime();
-    progress.accept("loading events " + loadedCount + " to " + (stadium.getEventCount() - 1));
-    var nextSection = new AtomicInteger(loadedCount * Stadium.SECTIONS_PER_EVENT);
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      IntStream.range(0, LOADER_COUNT)
-          .mapToObj(
-              _ -> CompletableFuture.runAsync(() -> loadSections(nextSection, progress), executor))
-          .toList()
-          .forEach(CompletableFuture::join);
-    }
+    loadAbsentSections(loadedCount, Generator.ONLY, progress);
     operations.runTransaction(
         List.of(),
         (_, writes) -> writes.put(EVENT_COUNT_KEY, encodeCount(stadium.getEventCount())));
-    progress.accept("loaded in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
     return stadium.getEventCount();
+  }
+
+  /** Loads the share of {@code generator} of the sections that {@link #loadEvents} would load. */
+  void loadShare(Generator generator, Consumer<String> progress) {
+    int loadedCount = decodeCount(operations.readValues(List.of(EVENT_COUNT_KEY)));
+    if (loadedCount < stadium.getEventCount()) {
+      loadAbsentSections(loadedCount, generator, progress);
+    }
+  }
+
+  private void loadAbsentSections(int firstEvent, Generator generator, Consumer<String> progress) {
+    long startNanos = System.nanoTime();
+    progress.accept("loading events " + firstEvent + " to " + (stadium.getEventCount() - 1));
+    var nextSection =
+        new AtomicInteger(firstEvent * Stadium.SECTIONS_PER_EVENT + generator.index());
+    Runnable loader = () -> loadSections(nextSection, generator.count(), progress);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, Math.ceilDiv(LOADER_COUNT, generator.count()))
+          .mapToObj(_ -> CompletableFuture.runAsync(loader, executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    progress.accept("loaded in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
   }
 
   /** Releases the holds that an interrupted run has left on hot seats. */
@@ -92,12 +106,12 @@ final class OnsaleData {
                         new SplittableRandom(holdId))));
   }
 
-  private void loadSections(AtomicInteger nextSection, Consumer<String> progress) {
+  private void loadSections(AtomicInteger nextSection, int stride, Consumer<String> progress) {
     var loader = new BlockingOperations(store);
     int sectionCount = stadium.getEventCount() * Stadium.SECTIONS_PER_EVENT;
-    for (int next = nextSection.getAndIncrement();
+    for (int next = nextSection.getAndAdd(stride);
         next < sectionCount;
-        next = nextSection.getAndIncrement()) {
+        next = nextSection.getAndAdd(stride)) {
       int section = next;
       if (section > 0 && section % PROGRESS_INTERVAL_SECTIONS == 0) {
         progress.accept("loaded " + 100L * section / sectionCount + "%");

@@ -3,6 +3,7 @@ package io.sealstore.bench.onsale;
 import static java.util.Objects.requireNonNull;
 
 import io.sealstore.bench.Driver;
+import io.sealstore.bench.Generator;
 import io.sealstore.bench.RunIds;
 import io.sealstore.bench.Session;
 import io.sealstore.bench.Violations;
@@ -64,6 +65,11 @@ public final class OnsaleWorkload implements Workload.Divisible {
   @Override
   public String getFormSuffix() {
     return form.getLabelSuffix();
+  }
+
+  @Override
+  public void loadShare(Store store, Generator generator, Consumer<String> progress) {
+    new OnsaleData(store, stadium).loadShare(generator, progress);
   }
 
   @Override
