@@ -33,6 +33,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Thousands of HTTP feed subscribers](decisions/feed-subscribers.md)
 - [Shared frames and socket threads](decisions/frames-and-socket-threads.md)
 - [The collector and the heap](decisions/garbage-collection.md)
+- [A gateway's requests in batches, and what limits the baseline](decisions/gateway-batches.md)
 - [Leaving a slow gateway](decisions/gateway-failover.md): **superseded** in part by [Racing connections](decisions/racing-connections.md)
 - [Checking the promises from outside](decisions/history-checker.md)
 - [When the sequencer fills a hole](decisions/hole-filling.md)

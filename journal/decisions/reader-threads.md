@@ -29,7 +29,7 @@ queue as queries, whose results return as events. Any other call waits, and then
 it runs the worker's task between events. `ConcurrentStoreTest` covers the handover on real threads.
 
 - **The loop runs a backlog below 128 records itself.** An idle cluster therefore has no further wake-up in its latency.
-- **The loop waits at 16 times that backlog,** about 1 ms of work. That bounds the wait of a read behind writes.
+- **The loop waits at 16 times that backlog,** about 1 ms of work. That bounds the wait of a read behind writes. It also [limited the throughput](gateway-batches.md#the-limit-was-not-the-gateway), and is now 128 times.
 - **Verdicts no longer wait for the writes,** because they depend only on replay.
 - **The fair scheduler hands over a round of about one page.** Validations need replay's tables, so they have a scheduler of their own on the loop.
 - **Compression has a second worker,** because it needs no store.

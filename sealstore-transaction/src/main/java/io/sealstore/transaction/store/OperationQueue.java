@@ -17,13 +17,11 @@ import org.jspecify.annotations.Nullable;
  * operation runs.
  */
 final class OperationQueue {
-  /** The owner waits once the backlog is this many times the one that starts the worker. */
-  private static final int MAX_BACKLOG_FACTOR = 16;
-
   private record Operation(int recordCount, Runnable task) {}
 
   private final Worker worker;
   private final int workerRecordCount;
+  private final int maxBacklogRecordCount;
 
   /** Held by the thread that runs operations. */
   private final ReentrantLock executionLock = new ReentrantLock();
@@ -40,10 +38,10 @@ final class OperationQueue {
   /** Whether the owner has submitted an operation since it last waited. Only it uses this. */
   private boolean hasOperations;
 
-  /** The worker starts at a backlog of {@code workerRecordCount} records. */
-  OperationQueue(Worker worker, int workerRecordCount) {
+  OperationQueue(Worker worker, StoreSettings settings) {
     this.worker = worker;
-    this.workerRecordCount = workerRecordCount;
+    this.workerRecordCount = settings.workerRecordCount();
+    this.maxBacklogRecordCount = settings.maxBacklogRecordCount();
   }
 
   /** Returns whether the calling thread is within an operation. */
@@ -55,7 +53,7 @@ final class OperationQueue {
   void submitOperation(int recordCount, Runnable task) {
     hasOperations = true;
     long backlog = addOperation(new Operation(1 + recordCount, task));
-    if (backlog >= (long) MAX_BACKLOG_FACTOR * workerRecordCount) {
+    if (backlog >= maxBacklogRecordCount) {
       waitForOperations();
     } else if (backlog >= workerRecordCount && tryStartWorker()) {
       worker.submitTask(this::runOnWorker);

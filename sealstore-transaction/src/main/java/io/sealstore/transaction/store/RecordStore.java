@@ -80,7 +80,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     undoLog = new UndoLog(new SlabAllocator(pool), index, readCost, settings.maxUndoBytes());
     expiries = new ExpiryQueue(indexAllocator, index);
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
-    operations = new OperationQueue(worker, settings.workerRecordCount());
+    operations = new OperationQueue(worker, settings);
     batcher = new WriteBatcher(operations, writer);
   }
 

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
  * @param treeNodeBytes the size of a node of an ordered index: a power of two, at least 64
  * @param maxUndoBytes the bound on the memory of overwritten versions, below 8 GiB
  * @param workerRecordCount the backlog of reads and writes from which the worker runs them
+ * @param maxBacklogRecordCount the backlog at which the owner waits until it has run
  * @param populator may run tasks on another thread, or drop them. They only map memory in advance
  * @param maxMemoryBytes the most memory that the machine can give the store at present
  */
@@ -20,10 +21,17 @@ public record StoreSettings(
     int treeNodeBytes,
     long maxUndoBytes,
     int workerRecordCount,
+    int maxBacklogRecordCount,
     Consumer<Runnable> populator,
     LongSupplier maxMemoryBytes) {
   /** About 50 us of work, several times the cost of waking a thread. */
   private static final int WORKER_RECORD_COUNT = 128;
+
+  /**
+   * About 8 ms of work. While the owner waits, only one of the two threads runs, so this exceeds
+   * the bursts of a busy log. See journal/decisions/gateway-batches.md.
+   */
+  private static final int MAX_BACKLOG_RECORD_COUNT = 16_384;
 
   public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 4L << 30);
 
@@ -34,6 +42,7 @@ public record StoreSettings(
         treeNodeBytes,
         maxUndoBytes,
         WORKER_RECORD_COUNT,
+        MAX_BACKLOG_RECORD_COUNT,
         _ -> {},
         () -> Long.MAX_VALUE);
   }
@@ -45,6 +54,7 @@ public record StoreSettings(
         treeNodeBytes,
         maxUndoBytes,
         workerRecordCount,
+        maxBacklogRecordCount,
         newPopulator,
         maxMemoryBytes);
   }
@@ -56,6 +66,7 @@ public record StoreSettings(
         treeNodeBytes,
         maxUndoBytes,
         workerRecordCount,
+        maxBacklogRecordCount,
         populator,
         newMaxMemoryBytes);
   }
@@ -65,6 +76,13 @@ public record StoreSettings(
    */
   public static StoreSettings ofTinySizes(long maxUndoBytes) {
     return new StoreSettings(
-        4096, 1, 64, maxUndoBytes, /* workerRecordCount= */ 8, _ -> {}, () -> Long.MAX_VALUE);
+        4096,
+        1,
+        64,
+        maxUndoBytes,
+        /* workerRecordCount= */ 8,
+        /* maxBacklogRecordCount= */ 128,
+        _ -> {},
+        () -> Long.MAX_VALUE);
   }
 }

@@ -9,6 +9,9 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Validates writes on the owner's thread, and submits them in batches. */
 final class WriteBatcher {
+  /** This many bytes of values count as a further record, which bounds the memory of a backlog. */
+  private static final int VALUE_BYTES_PER_RECORD = 1024;
+
   private final OperationQueue operations;
   private final RecordWriter writer;
 
@@ -16,6 +19,7 @@ final class WriteBatcher {
   private final Deque<WriteBatch> freeBatches = new ConcurrentLinkedDeque<>();
 
   private WriteBatch batch = new WriteBatch();
+  private int batchValueBytes;
 
   WriteBatcher(OperationQueue operations, RecordWriter writer) {
     this.operations = operations;
@@ -47,6 +51,7 @@ final class WriteBatcher {
         valueSize,
         expiryMillis,
         position);
+    batchValueBytes += valueSize;
     if (batch.getWriteCount() == WriteBatch.CAPACITY) {
       submitWrites();
     }
@@ -58,8 +63,10 @@ final class WriteBatcher {
     }
     WriteBatch submitted = batch;
     batch = Objects.requireNonNullElseGet(freeBatches.poll(), WriteBatch::new);
+    int recordCount = submitted.getWriteCount() + batchValueBytes / VALUE_BYTES_PER_RECORD;
+    batchValueBytes = 0;
     operations.submitOperation(
-        submitted.getWriteCount(),
+        recordCount,
         () -> {
           writer.applyWrites(submitted);
           submitted.clear();
