@@ -104,6 +104,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Independent audit](measurements/independent-audit.md)
 - [The latency budget on separate machines](measurements/latency-budget.md)
 - [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
+- [Histories with log time, and `reset-time` under faults](measurements/histories-with-log-time.md)
 - [Bounds and state counts of the models](measurements/model-bounds.md)
 - [A trial from the manual alone](measurements/new-user-trial.md)
 - [PostgreSQL on separate machines](measurements/peers-on-separate-machines.md)
