@@ -1,9 +1,12 @@
 package io.sealstore.transport;
 
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transport.security.Identity;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +23,7 @@ final class InboundPeers {
   final PendingHandshakes handshakes = new PendingHandshakes();
 
   private final Set<InboundPeer> peers = new HashSet<>();
+  private final Map<Identity, Identity> identities = new HashMap<>();
   private final long maxBufferedBytes;
   private final Metrics.Counter evictedConnections;
 
@@ -40,6 +44,11 @@ final class InboundPeers {
 
   void removePeer(InboundPeer peer) {
     peers.remove(peer);
+  }
+
+  /** Every message needs its sender's identity, and one that connections share stays cached. */
+  Identity internIdentity(Identity identity) {
+    return identities.computeIfAbsent(identity, unused -> identity);
   }
 
   int getCount() {

@@ -194,7 +194,7 @@ abstract class SocketPeer implements Peer {
       throws HandshakeException {
     checkCertificate(remoteIdentity);
     requireNonNull(host.trustMonitor).addPeer(this, certificate);
-    identity = remoteIdentity;
+    identity = host.inboundPeers.internIdentity(remoteIdentity);
     access = remoteIdentity.access();
   }
 

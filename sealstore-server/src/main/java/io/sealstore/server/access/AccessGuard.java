@@ -35,6 +35,20 @@ import org.jspecify.annotations.Nullable;
  * or replace invalid settings.
  */
 public final class AccessGuard implements MessageGuard {
+  /** An {@link IdentityRule}, prepared for the check of a message. */
+  private record IdentityLimits(
+      boolean isRevoked, @Nullable TableGrants grants, @Nullable RequestRate rate) {
+    static final IdentityLimits NONE = create(IdentityRule.UNLIMITED, /* nowNanos= */ 0);
+
+    static IdentityLimits create(IdentityRule rule, long nowNanos) {
+      long rate = rule.requestsPerSecond();
+      return new IdentityLimits(
+          rule.isRevoked(),
+          rule.hasGrants() ? new TableGrants(rule) : null,
+          rate == IdentityRule.NO_RATE_LIMIT ? null : new RequestRate(rate, nowNanos));
+    }
+  }
+
   private static final byte[] SETTINGS_TABLE = ClusterSettings.KEY.getTable().getBytes(UTF_8);
 
   /** Lets a revoked client that has reconnected receive its denial. */
@@ -47,9 +61,8 @@ public final class AccessGuard implements MessageGuard {
   private final AuditLog auditLog;
   private final TableQuotas tableQuotas;
   private final Metrics.Counter quotaRefusalCount;
-  private final Map<String, RequestRate> ratesByName = new HashMap<>();
   private ClusterSettings settings = ClusterSettings.EMPTY;
-  private final Map<String, TableGrants> grantsByName = new HashMap<>();
+  private final Map<String, IdentityLimits> limitsByName = new HashMap<>();
   private boolean knowsSettings;
   private boolean isCloseScheduled;
 
@@ -87,7 +100,8 @@ public final class AccessGuard implements MessageGuard {
       return checkTableQuotas(sender, "-", message);
     }
     Access required = AccessPolicy.getRequiredAccess(message.getClass());
-    String denial = findDenial(sender, identity, message, required);
+    IdentityLimits limits = limitsByName.getOrDefault(identity.name(), IdentityLimits.NONE);
+    String denial = findDenial(sender, identity, limits, message, required);
     if (denial != null) {
       auditLog.recordDenial(sender, identity.name(), message, denial);
       return MessageGuard.toDenial(denial);
@@ -99,11 +113,11 @@ public final class AccessGuard implements MessageGuard {
         && !(identity.access() == Access.ADMIN && poller.hasReply())) {
       return refuseUnknownSettings(sender);
     }
-    RequestRate rate = ratesByName.get(identity.name());
+    RequestRate rate = limits.rate();
     if (rate != null
         && message instanceof ClientMessage
         && needsGrant(message, required)
-        && !rate.tryAdmit(message, environment.getNanoTime())) {
+        && !rate.tryAdmit(message, environment.getEventNanoTime())) {
       String detail =
           "identity="
               + identity.name()
@@ -126,15 +140,15 @@ public final class AccessGuard implements MessageGuard {
   }
 
   private @Nullable String findDenial(
-      Peer sender, Identity identity, Message message, Access required) {
-    if (settings.getRule(identity.name()).isRevoked()) {
+      Peer sender, Identity identity, IdentityLimits limits, Message message, Access required) {
+    if (limits.isRevoked()) {
       scheduleClose();
       return "permission denied: identity=" + identity.name() + " is revoked";
     }
     if (!identity.access().includes(required)) {
       return AccessPolicy.findDenial(identity, message.getClass());
     }
-    TableGrants grants = grantsByName.get(identity.name());
+    TableGrants grants = limits.grants();
     String missingGrant = grants == null ? null : grants.findMissingGrant(message, required);
     if (missingGrant == null
         && message instanceof CommitRequest commit
@@ -175,19 +189,11 @@ public final class AccessGuard implements MessageGuard {
     if (newSettings != null) {
       settings = newSettings;
       tableQuotas.setSettings(settings);
-      grantsByName.clear();
-      ratesByName.clear();
+      limitsByName.clear();
+      long nowNanos = environment.getEventNanoTime();
       settings
           .rulesByName()
-          .forEach((name, rule) -> {
-            if (rule.hasGrants()) {
-              grantsByName.put(name, new TableGrants(rule));
-            }
-            if (rule.requestsPerSecond() != IdentityRule.NO_RATE_LIMIT) {
-              ratesByName.put(
-                  name, new RequestRate(rule.requestsPerSecond(), environment.getNanoTime()));
-            }
-          });
+          .forEach((name, rule) -> limitsByName.put(name, IdentityLimits.create(rule, nowNanos)));
       // An administrator's subscription to the log continues without further messages.
       host.disconnectIdentities(identity ->
           settings.getRule(identity).isRevoked()

@@ -31,8 +31,7 @@ final class RequestRate {
     double newTokens = (double) (nowNanos - refillNanos) / NANOS_PER_SECOND * requestsPerSecond;
     tokenCount = Math.min((double) requestsPerSecond, tokenCount + newTokens);
     refillNanos = nowNanos;
-    double minTokenCount = isContinuation(request) ? -requestsPerSecond : 0;
-    if (tokenCount - 1 >= minTokenCount) {
+    if (tokenCount >= 1 || (tokenCount - 1 >= -requestsPerSecond && isContinuation(request))) {
       tokenCount--;
       return true;
     }

@@ -186,7 +186,7 @@ final class TableGrants {
 
   private boolean coversTable(byte[] bytes, int keyOffset, Access required) {
     for (Grant grant : grants) {
-      if (grant.access().includes(required) && grant.coversTable(bytes, keyOffset)) {
+      if (grant.coversTable(bytes, keyOffset) && grant.access().includes(required)) {
         return true;
       }
     }

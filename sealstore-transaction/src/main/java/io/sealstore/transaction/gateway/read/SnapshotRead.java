@@ -26,6 +26,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
 
   final ReadContext context;
   private final Consumer<ClientMessage> onReply;
+  private final long startNanos;
 
   private final SnapshotSelector selector;
 
@@ -45,6 +46,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
     this.selector = selector;
     this.passedMillis = selector.passedMillis();
     this.onReply = onReply;
+    this.startNanos = context.environment().getEventNanoTime();
   }
 
   /**
@@ -105,7 +107,10 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
   }
 
   final void acceptBarrier(long offset) {
-    RequestStage.BARRIER.finishFor(onReply);
+    // The call has left the cache, so only a slow barrier visits it.
+    if (context.environment().getEventNanoTime() - startNanos >= RequestStage.MIN_DURATION_NANOS) {
+      RequestStage.BARRIER.finishFor(onReply);
+    }
     passedMillis = context.limitToRound(passedMillis);
     barrierSnapshot = Position.getSnapshotAt(offset);
   }
