@@ -54,6 +54,8 @@ A rate holds per gateway. Dividing it by the number of gateways would give a cli
 A plain bucket refuses each request of a transaction independently, so under a tenfold excess few transactions of three requests would finish. Later requests therefore borrow tokens.
 Resubmissions pass both quotas, as they pass the checks of capacity, because only the log can decide them.
 
+A change of the settings was at first an ordinary put, which full readers refuse, so neither a quota nor a drop could have ended that incident. It now counts as a deletion.
+
 A drop is a scan with deletes. A single log record would be faster, but checkpoints, the feed, conflicts and backups would each need a rule for it.
 
 ## Slow requests
@@ -63,3 +65,18 @@ times, from the clock that its event has already read, and allocates a map only 
 
 A trace id is a message of its own before its request. A field in each of the eight requests would have changed their constructors everywhere, and cost a byte in those without one.
 The threshold is fixed: the rate limit, not a setting, protects the log of a saturated gateway.
+
+## Cost
+
+Shares of the CPU samples of one process (async-profiler, about 2,500 samples, one run each), under `onsale` with TLS and 1,024 clients on 32 connections, on a busy machine.
+"With limits" has four grants, four quotas and a rate. The shares of the stages include cache misses that the next line of code would otherwise have had.
+
+| Code | Process | First version | Now |
+|---|---|---|---|
+| `AccessGuard` without limits | Gateway | 0.6% | 0.5% |
+| `AccessGuard` with limits | Gateway | 5.3% | 3.8% |
+| Stages of requests | Gateway | 2.4% | 1.4 to 2.0% |
+| Totals of tables | Reader | 1.4 to 1.6% | 1.2 to 1.5% |
+
+The guess was that matching tables would dominate. The largest items were cache misses on each connection's own copy of its name, and a read of the clock per request.
+Connections now share one `Identity`, and a read visits its call only after a slow barrier.

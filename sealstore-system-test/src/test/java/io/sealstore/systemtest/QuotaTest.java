@@ -7,6 +7,7 @@ import io.sealstore.Key;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,6 +119,28 @@ class QuotaTest {
       assertThat(runPython("batch", "job")).contains("quota_exceeded", "identity=batch");
       secure.runCommand("access quota batch --remove").assertSuccess();
       IntStream.range(0, 50).forEach(_ -> putRecords(limited, "job", 1));
+    }
+  }
+
+  @Test
+  void limitsAndDropsTableThatHasFilledReadersWithoutTls(@TempDir Path fullDirectory)
+      throws Exception {
+    try (var cluster = new ProcessCluster(fullDirectory, LocalTopology.createDefault(0))) {
+      ProcessBuilder start = CommandResult.createCommand(cluster.getStartArguments());
+      start.environment().put("SEALSTORE_JAVA_OPTIONS", "-Dsealstore.readerMemoryLimitMiB=16");
+      CommandResult.runProcess(start).assertSuccess();
+      try (SealstoreClient client = cluster.connectClient()) {
+        assertThatThrownBy(() ->
+                IntStream.range(0, 1000)
+                    .forEach(index -> putRecords(client, "click" + index, 5000)))
+            .hasMessageContaining("MEMORY_FULL");
+      }
+      String config = "--config=" + cluster.getClusterFile();
+
+      CommandResult.runCommand("table", "quota", "click*", "--bytes=1000", config).assertSuccess();
+      CommandResult.runCommand("table", "drop", "click0", config).assertSuccess();
+
+      cluster.runSubcommand("put", "click0", "a", "--value=b").assertFailure("QUOTA_EXCEEDED");
     }
   }
 

@@ -13,6 +13,7 @@ import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.transport.AdminClient;
@@ -78,6 +79,8 @@ public final class SettingsAdmin implements AutoCloseable {
                 transaction -> {
                   byte[] value = update.apply(readSettings(transaction)).encodeValue();
                   transaction.put(ClusterSettings.KEY, value);
+                  // Full readers and disks accept a deletion, and may be the reason for the change.
+                  transaction.delete(IdempotencyRecord.ABSENT_KEY);
                   return true;
                 })
             .position();

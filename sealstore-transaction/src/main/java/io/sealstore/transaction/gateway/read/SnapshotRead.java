@@ -26,7 +26,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
 
   final ReadContext context;
   private final Consumer<ClientMessage> onReply;
-  private final long startNanos;
+  private final long arrivalNanos;
 
   private final SnapshotSelector selector;
 
@@ -46,7 +46,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
     this.selector = selector;
     this.passedMillis = selector.passedMillis();
     this.onReply = onReply;
-    this.startNanos = context.environment().getEventNanoTime();
+    this.arrivalNanos = context.environment().getEventNanoTime();
   }
 
   /**
@@ -108,7 +108,8 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
 
   final void acceptBarrier(long offset) {
     // The call has left the cache, so only a slow barrier visits it.
-    if (context.environment().getEventNanoTime() - startNanos >= RequestStage.MIN_DURATION_NANOS) {
+    if (context.environment().getEventNanoTime() - arrivalNanos
+        >= RequestStage.MIN_DURATION_NANOS) {
       RequestStage.BARRIER.finishFor(onReply);
     }
     passedMillis = context.limitToRound(passedMillis);
