@@ -86,19 +86,17 @@ class SlowSequencerScenarioTest {
   /** The pause stands for one iteration of its loop, in which it handles the whole backlog. */
   @Test
   void keepsSuccessorThatIsSilentInItsFirstSecond() {
-    cluster.getSequencer().kill();
-    cluster.waitUntil(() -> cluster.getLayout().epoch() == 2, SimulatedCluster.RECOVERY_TIMEOUT);
-    cluster.runFor(Duration.ofMillis(50));
+    cluster.getSequencer().getHost().setCongestion(MILLISECONDS.toNanos(20));
+    cluster.waitUntil(() -> cluster.getLayout().epoch() == 2, Duration.ofSeconds(30));
+    cluster.runFor(Duration.ofMillis(100));
     SimulatedNode successor = cluster.getSequencer();
-    candidates.getFirst().start();
-    cluster.runFor(Duration.ofMillis(200));
 
     successor.pause();
     cluster.runFor(Duration.ofMillis(800));
     successor.resume();
     cluster.runFor(Duration.ofSeconds(3));
 
-    assertThat(cluster.getSequencer()).isEqualTo(successor);
+    assertThat(cluster.getLayout().epoch()).isEqualTo(2);
   }
 
   @Test

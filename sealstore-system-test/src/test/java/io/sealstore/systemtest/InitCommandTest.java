@@ -2,6 +2,7 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
@@ -61,6 +62,24 @@ class InitCommandTest {
     assertThat(removedFile).hasContent(removedText);
     Files.delete(removedFile);
     runCommand("credentials", "retire-authorities", config).assertSuccess();
+  }
+
+  @Test
+  void marksLastGatewaysAsElastic() throws Exception {
+    String hosts = "--hosts=a.invalid,b.invalid,c.invalid";
+    runCommand("init", "--dir", directory, hosts, "--gateways=5", "--elastic-gateways=5")
+        .assertFailure("elastic-gateways=5 is not in 0..4");
+
+    runCommand("init", "--dir", directory, hosts, "--gateways=5", "--elastic-gateways=2")
+        .assertSuccess();
+
+    assertThat(loadConfig().toTopology().nodes())
+        .filteredOn(node -> node.isElastic())
+        .extracting(node -> node.id())
+        .containsExactly("gateway-4", "gateway-5");
+    assertThatIllegalArgumentException()
+        .isThrownBy(loadConfig().getNode("storage-1")::toElasticGateway)
+        .withMessageContaining("expected only a gateway");
   }
 
   @Test
