@@ -25,8 +25,8 @@ The development machine had a load average of 15 to 100 and no performance count
 | Transport and dispatch | 6% | 8% |
 | Encoding, decoding and checksums | 17% | 6% |
 | Verifying records, hashing keys, building entries | 7% | 2% |
-| State of requests: admission, barrier, calls, commits | 30% | 9% |
-| Timers, clocks, appends and the rest | 11% | 5% |
+| State of requests: admission, barrier, calls, commits | 31% | 9% |
+| Timers, clocks, appends and the rest | 10% | 5% |
 
 The state of requests is few instructions. But 50 addresses held 31% of the user time, nearly all of them the first load of an object that an earlier step had left: about 30 cache misses per commit, one after the other.
 With TLS connections, 70% is the kernel and BoringSSL, once per round trip. No change of the role can gain more than a quarter there.

@@ -31,7 +31,7 @@ User plus system time in us per commit, summed over a role's nodes, from the las
 
 ## What this shows
 
-- The gain is parallelism. The reader's loop was saturated, and now the gateways are. About 11 of the 14 CPUs are busy, so more threads can give at most another quarter.
+- The gain is parallelism. The reader's loop was saturated, and now the gateways seemed to be. That was [wrong](../decisions/gateway-batches.md#the-limit-was-not-the-gateway). About 11 of the 14 CPUs are busy, so more threads can give at most another quarter.
 - Twice the first version, about 320,000 commits/s, allows 44 us per commit with the generator, on CPUs that are completely busy. Today's best run takes 47.
 - We expected the encoding of records to be a large part of the cost. It was about 1 us of 39. The profiles of the gateway and the client are flat: objects per request, futures and cache misses.
 - A run on a busy machine misled us twice: it showed 6 us for the generator, which takes 12 with 4,096 clients and 4M records, and 1 to 1.8 us per replica for a reader's files, which take about 4.

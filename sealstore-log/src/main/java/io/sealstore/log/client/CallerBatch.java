@@ -104,6 +104,7 @@ final class CallerBatch {
       int unwrittenCount = unwrittenCounts == null ? 0 : findMinCount(unwrittenCounts, index);
       getCaller(index).handleBarrier(offset, offset - unwrittenCount);
     }
+    callers.clear(); // A timer can still refer to the round.
   }
 
   private int findMinCount(byte[] unwrittenCounts, int callerIndex) {
