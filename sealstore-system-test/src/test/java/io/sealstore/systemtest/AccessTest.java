@@ -5,16 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.channel.EventLoopGroup;
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.Transaction;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.AdminMessage.TimeReply;
+import io.sealstore.protocol.message.AdminMessage.TimeRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.transport.EventLoops;
+import io.sealstore.transport.NetworkHost;
 import io.sealstore.transport.security.ClusterSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -207,6 +216,28 @@ class AccessTest {
     assertThat(secure.readLogs()).containsPattern("Accepted identity=leaked .*CheckpointRequest");
     secure.runCommand("access grant leaked --table=* --access=admin").assertSuccess();
     secure.runCommand("log read --identity=leaked").assertSuccess();
+  }
+
+  @Test
+  void closesIdleConnectionOfRevokedIdentityAtStorageNode() throws Exception {
+    secure.issueIdentity("idle", "admin");
+    ClientConfig config = ClientConfig.load(secure.cluster().getClusterFile()).withIdentity("idle");
+    var reply = new CompletableFuture<Message>();
+    var disconnect = new CompletableFuture<Peer>();
+    EventLoopGroup eventLoops = EventLoops.createGroup("idle", 1);
+    try (var host = new NetworkHost(eventLoops.next(), "(admin)", config.toClusterAddresses())) {
+      host.getEnvironment().addMessageHandler(TimeReply.class, (_, time) -> reply.complete(time));
+      host.getEnvironment().addDisconnectHandler(disconnect::complete);
+      host.execute(() -> host.getPeer("storage-1").send(new TimeRequest(1)));
+      assertThat(reply).succeedsWithin(ProcessCluster.TIMEOUT);
+      assertThat(disconnect).isNotDone();
+
+      secure.runCommand("access revoke idle").assertSuccess();
+
+      assertThat(disconnect).succeedsWithin(ProcessCluster.TIMEOUT);
+    } finally {
+      EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
+    }
   }
 
   @Test

@@ -2,14 +2,16 @@ package io.sealstore.server.access;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.SettingsReply;
 import io.sealstore.protocol.message.ReaderMessage.SettingsRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.ClusterSettings;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,21 +32,22 @@ final class SettingsPoller {
   private String unknownCause = "it has not read them since its start";
   private long lastRequestId;
   private long answeredRequestId;
-  private int gatewayIndex;
+  private @Nullable Peer lastGateway;
+  private int turn;
 
   /** {@code listener} gets each change, and null when the settings become unknown. */
   SettingsPoller(NodeContext context, Consumer<@Nullable ClusterSettings> listener) {
     this.context = context;
     this.environment = context.environment();
     this.listener = listener;
-    this.gatewayIndex = environment.getRandom().nextInt(Short.MAX_VALUE);
+    this.turn = environment.getRandom().nextInt(Short.MAX_VALUE);
     environment
         .getMetrics()
         .setGauge(
             ClusterSettings.VERSION_METRIC,
             "Position of the applied grants and quotas, 0 without any, or -1 while unknown",
             () -> version);
-    environment.addMessageHandler(SettingsReply.class, (_, reply) -> handleReply(reply));
+    environment.addMessageHandler(SettingsReply.class, this::handleReply);
     environment.scheduleRepeatedly(INTERVAL_NANOS, this::sendRequests);
     context.layouts().addListener(_ -> sendRequests());
   }
@@ -58,29 +61,35 @@ final class SettingsPoller {
   }
 
   private void sendRequests() {
-    List<String> gatewayIds = context.getTopology().getNodeIds(Role.GATEWAY);
-    if (gatewayIds.isEmpty() || !context.layouts().getLayout().isBootstrapped()) {
+    Topology topology = context.getTopology();
+    if (!context.layouts().getLayout().isBootstrapped()) {
       return;
     }
-    boolean isAnswered = answeredRequestId == lastRequestId;
-    gatewayIndex = (gatewayIndex + (isAnswered ? 0 : 1)) % gatewayIds.size();
-    String selfId = environment.getSelf().nodeId();
-    boolean isGateway = gatewayIds.contains(selfId);
+    Peer gateway = answeredRequestId == lastRequestId ? lastGateway : null;
     var request = new SettingsRequest(++lastRequestId, version);
-    if (isGateway) {
+    String selfId = environment.getSelf().nodeId();
+    if (topology.getNodeIds(Role.GATEWAY).contains(selfId)) {
       environment.getPeer(selfId).send(request);
+    } else if (gateway != null) {
+      gateway.send(request);
     }
-    if (!isGateway || !isAnswered) {
-      environment.getPeer(gatewayIds.get(gatewayIndex)).send(request);
+    if (gateway == null) {
+      // Most elastic gateways may be stopped, so the permanent ones get turns of their own.
+      turn++;
+      Stream.of(topology.getPermanentNodes(Role.GATEWAY), topology.getNodes(Role.GATEWAY))
+          .map(nodes -> nodes.get(Math.floorMod(turn, nodes.size())).id())
+          .distinct()
+          .forEach(nodeId -> environment.getPeer(nodeId).send(request));
     }
   }
 
   /** A reply without a value can be to a request from before the last change of the version. */
-  private void handleReply(SettingsReply reply) {
+  private void handleReply(Peer sender, SettingsReply reply) {
     if (reply.requestId() <= answeredRequestId) {
       return;
     }
     answeredRequestId = reply.requestId();
+    lastGateway = sender;
     if (reply.isRestoring()) {
       forgetSettings(Refusal.RESTORE_DETAIL);
     } else if (reply.version() != version && (reply.version() == 0 || reply.value().length > 0)) {

@@ -10,6 +10,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.client.inspect.TableSizes;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Timing;
@@ -22,7 +23,9 @@ import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.IdentityRule;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Administers the {@link ClusterSettings}, and the tables that they limit. */
@@ -117,17 +120,27 @@ public final class SettingsAdmin implements AutoCloseable {
 
   private List<String> waitForNodes(long version) throws InterruptedException {
     List<String> pendingIds = new ArrayList<>(listNodeIds());
+    List<String> elasticIds =
+        config.cluster().toTopology().nodes().stream()
+            .filter(Topology.Node::isElastic)
+            .map(Topology.Node::id)
+            .toList();
     long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
     try (var admin = new AdminClient(config.toClusterAddresses())) {
       while (!pendingIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
         NANOSECONDS.sleep(Timing.POLL_INTERVAL_NANOS);
-        admin
-            .collectReplies(
-                pendingIds, MetricsRequest::new, MetricsReply.class, CONFIRMATION_TIMEOUT)
-            .join()
-            .stream()
-            .filter(reply -> hasVersion(reply, version))
-            .forEach(reply -> pendingIds.remove(reply.node().nodeId()));
+        Set<String> silentElasticIds = new HashSet<>(elasticIds);
+        for (MetricsReply reply :
+            admin
+                .collectReplies(
+                    pendingIds, MetricsRequest::new, MetricsReply.class, CONFIRMATION_TIMEOUT)
+                .join()) {
+          silentElasticIds.remove(reply.node().nodeId());
+          if (hasVersion(reply, version)) {
+            pendingIds.remove(reply.node().nodeId());
+          }
+        }
+        pendingIds.removeAll(silentElasticIds);
       }
     }
     return pendingIds;
