@@ -73,7 +73,9 @@ public interface SnapshotClient {
    * Commits conditionally, where {@code reads} say that the reads of an attempt are unchanged.
    * Another attempt can follow if they fail, so that stores no refusal for an idempotency key.
    *
-   * @param readLogId the log of the attempt's snapshot, or 0 for the current one
+   * @param readLogId the log of the attempt's snapshot, or 0 for the current one. With a log,
+   *     another's reservation of a read key fails the commit at once, as a conflict whose retry has
+   *     the cause {@code RESERVED}.
    * @param reservationId the turn that the commit ends, or 0
    */
   CompletableFuture<TransactionResult<@Nullable Void>> commitAttempt(

@@ -32,10 +32,9 @@ public final class ApiRoutes {
       Supplier<ClientConnection> connectionFactory, Executor eventLoop, DeletionBudget deletions) {
     var clients = new ApiClients(connectionFactory);
     var reads = new ReadHandler(clients::getSharedClient);
-    var queuedKeys = new QueuedKeys();
-    var commits = new CommitHandler(clients::getSharedClient, queuedKeys);
+    var commits = new CommitHandler(clients::getSharedClient);
     var deleter = new DeletionHandler(clients::getSharedClient, deletions);
-    var reservations = new ReservationHandler(clients::getSharedClient, queuedKeys);
+    var reservations = new ReservationHandler(clients::getSharedClient);
     var pages = new ChangePages();
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),

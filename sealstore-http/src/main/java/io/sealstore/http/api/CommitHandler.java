@@ -40,11 +40,9 @@ import org.jspecify.annotations.Nullable;
 /** Ends transactions, and looks up outcomes. */
 final class CommitHandler {
   private final Supplier<AsyncSealstoreClient> client;
-  private final QueuedKeys queuedKeys;
 
-  CommitHandler(Supplier<AsyncSealstoreClient> client, QueuedKeys queuedKeys) {
+  CommitHandler(Supplier<AsyncSealstoreClient> client) {
     this.client = client;
-    this.queuedKeys = queuedKeys;
   }
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
@@ -131,8 +129,7 @@ final class CommitHandler {
                 state == null ? Contention.NO_RESERVATION : state.getReservationId(),
                 Preconditions.convertReadSet(request.readSet()),
                 createWriter(request)),
-        state,
-        queuedKeys);
+        state);
   }
 
   private CompletionStage<TransactionResult<@Nullable Void>> commitConditionally(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedStage;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.Retry;
 import io.sealstore.http.server.ErrorCode;
 import io.sealstore.http.server.HttpFailure;
 import java.util.concurrent.CompletionStage;
@@ -28,9 +29,8 @@ final class LostAttempts {
 
   /** The conditions of {@code commit} are a read set. */
   static <T> CompletionStage<T> handleCommit(
-      CompletionStage<T> commit, @Nullable RetryState state, QueuedKeys queuedKeys) {
-    return commit.exceptionallyCompose(
-        error -> failedStage(convertCommitFailure(error, state, queuedKeys)));
+      CompletionStage<T> commit, @Nullable RetryState state) {
+    return commit.exceptionallyCompose(error -> failedStage(convertCommitFailure(error, state)));
   }
 
   /** With a deadline, the refusal of one copy is the cause of the request's unknown outcome. */
@@ -43,21 +43,27 @@ final class LostAttempts {
     return error;
   }
 
-  private static Throwable convertCommitFailure(
-      Throwable error, @Nullable RetryState state, QueuedKeys queuedKeys) {
-    HttpFailure failure =
-        HttpFailure.fromThrowable(findAttemptFailure(error), /* canWrite= */ true);
+  private static boolean hasMetReservation(Throwable failure) {
+    return failure instanceof NotAppliedException refusal
+        && refusal.getRetries().stream().anyMatch(retry -> retry.cause() == Retry.Cause.RESERVED);
+  }
+
+  private static Throwable convertCommitFailure(Throwable error, @Nullable RetryState state) {
+    Throwable cause = findAttemptFailure(error);
+    HttpFailure failure = HttpFailure.fromThrowable(cause, /* canWrite= */ true);
     Key key = failure.toBody().key();
     if (failure.getCode() == ErrorCode.CONDITION_FAILED) {
       failure =
           HttpFailure.ofConflict(
               key, "a record of key=" + key + " was written or has expired after readSet.position");
     }
-    boolean hasMetQueue = failure.getCode() == ErrorCode.OVERLOADED && key != null;
+    boolean hasMetQueue =
+        failure.getCode() == ErrorCode.OVERLOADED
+            ? key != null
+            : failure.getCode() == ErrorCode.CONFLICT && hasMetReservation(cause);
     if (failure.getCode() != ErrorCode.CONFLICT && !hasMetQueue) {
       return error;
     }
-    boolean hasQueue = hasMetQueue || (key != null && queuedKeys.hasWaiter(key.getHash()));
-    return state == null ? failure : failure.withRetry(state.recordFailedCommit(key, hasQueue));
+    return state == null ? failure : failure.withRetry(state.recordFailedCommit(key, hasMetQueue));
   }
 }

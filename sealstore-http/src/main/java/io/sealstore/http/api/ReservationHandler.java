@@ -26,11 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Gives a transaction that spans several requests its turn on contended keys. */
 final class ReservationHandler {
   private final Supplier<AsyncSealstoreClient> client;
-  private final QueuedKeys queuedKeys;
 
-  ReservationHandler(Supplier<AsyncSealstoreClient> client, QueuedKeys queuedKeys) {
+  ReservationHandler(Supplier<AsyncSealstoreClient> client) {
     this.client = client;
-    this.queuedKeys = queuedKeys;
   }
 
   CompletionStage<ReserveResponse> pollTurn(ReserveRequest request) {
@@ -60,18 +58,15 @@ final class ReservationHandler {
     List<Key> keys = new ArrayList<>(requireNonNullElse(request.keys(), List.of()));
     // A claim has only the first keys.
     keys.sort(Comparator.comparing(key -> !state.isConflictKey(key)));
-    CompletionStage<Status> poll =
-        SnapshotClient.of(client.get())
-            .getReservation(state.getReservationId(), state.needsPin())
-            .pollTurn(
-                createOptions(request.options(), request.idempotencyKey()),
-                Preconditions.convertReadSet(request.readSet()),
-                keys,
-                requireNonNullElse(request.counters(), List.of()),
-                state.getClaimedDuration(),
-                state.getRemainingTime());
-    return queuedKeys
-        .addWaiter(state.getConflictHash(), poll)
+    return SnapshotClient.of(client.get())
+        .getReservation(state.getReservationId(), state.needsPin())
+        .pollTurn(
+            createOptions(request.options(), request.idempotencyKey()),
+            Preconditions.convertReadSet(request.readSet()),
+            keys,
+            requireNonNullElse(request.counters(), List.of()),
+            state.getClaimedDuration(),
+            state.getRemainingTime())
         .thenApply(status -> {
           if (status == Status.DISMISSED) {
             state.recordDismissal();

@@ -131,10 +131,6 @@ final class RetryState {
     return reservationId;
   }
 
-  long getConflictHash() {
-    return conflictHash;
-  }
-
   boolean isConflictKey(Key key) {
     return key.getHash() == conflictHash;
   }

@@ -8,6 +8,7 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.Retry.Cause;
 import io.sealstore.client.SnapshotClient.Snapshot;
 import io.sealstore.client.SnapshotClient.TableCursor;
 import io.sealstore.http.api.Bodies.Options;
@@ -19,7 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Each step passes the state through its token, as consecutive requests do. */
@@ -27,7 +28,6 @@ class RetryStateTest {
   private static final Key KEY = Key.of("seat", "hot");
   private static final Snapshot SNAPSHOT = new Snapshot(7, new Position(8191), 1234);
 
-  private final QueuedKeys queuedKeys = new QueuedKeys();
   private String token;
   private int remainingMillis = 10_000;
 
@@ -66,19 +66,11 @@ class RetryStateTest {
   }
 
   @Test
-  void queuesAtOnceOnlyWhileOthersWaitForLostKey() {
-    var firstPoll = new CompletableFuture<Boolean>();
-    var secondPoll = new CompletableFuture<Boolean>();
-    var _ = queuedKeys.addWaiter(KEY.getHash() + 1, new CompletableFuture<>());
-    assertThat(loseAttempt(1, Reason.CONFLICT).queued()).isFalse();
+  void queuesAtOnceAfterConflictWithReservation() {
+    var cause = new io.sealstore.client.Retry(Cause.RESERVED, Optional.of(KEY));
+    var failure = new NotAppliedException(Reason.CONFLICT, KEY, "").withRetries(List.of(cause));
 
-    var _ = queuedKeys.addWaiter(KEY.getHash(), firstPoll);
-    var _ = queuedKeys.addWaiter(KEY.getHash(), secondPoll);
-    firstPoll.complete(true);
-    assertThat(loseAttempt(1, Reason.CONFLICT).queued()).isTrue();
-
-    secondPoll.completeExceptionally(new IllegalStateException());
-    assertThat(loseAttempt(1, Reason.CONFLICT).queued()).isFalse();
+    assertThat(loseAttempt(1, failure).queued()).isTrue();
   }
 
   @Test
@@ -110,11 +102,14 @@ class RetryStateTest {
   }
 
   private Retry loseAttempt(int attemptMillis, Reason reason) {
+    return loseAttempt(attemptMillis, new NotAppliedException(reason, KEY, ""));
+  }
+
+  private Retry loseAttempt(int attemptMillis, NotAppliedException failure) {
     recordRead(SNAPSHOT);
     remainingMillis -= attemptMillis;
     Throwable error =
-        LostAttempts.handleCommit(
-                failedFuture(new NotAppliedException(reason, KEY, "")), parseState(), queuedKeys)
+        LostAttempts.handleCommit(failedFuture(failure), parseState())
             .toCompletableFuture()
             .exceptionNow();
     Retry retry = HttpFailure.fromThrowable(error, /* canWrite= */ true).toBody().retry();

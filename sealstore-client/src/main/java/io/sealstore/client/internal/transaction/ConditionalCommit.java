@@ -213,6 +213,9 @@ final class ConditionalCommit implements Commit.Listener {
         } else if (outcome.verdict() != Verdict.CONFLICT
             || !contender.recordConflict(outcome, /* attemptNanos= */ 0)) {
           retryOrFail();
+        } else if (outcome.isReserved() && mustCallerQueue()) {
+          retries.add(new Retry(Retry.Cause.RESERVED, Optional.ofNullable(findConflictKey())));
+          failWithConflict();
         } else if (outcome.isReserved()) {
           awaitTurn(this::sendCommit); // No attempt was lost to a write.
         } else if (canRetry()) {
@@ -373,6 +376,16 @@ final class ConditionalCommit implements Commit.Listener {
         || condition.kind() == Condition.Kind.UNCHANGED_KEY
         || (condition.kind() == Condition.Kind.VERSION
             && condition.version() >= Position.pack(Layout.FIRST_OFFSET, 0));
+  }
+
+  /**
+   * The holder of a key that this attempt has read is about to write it, so a turn of this commit
+   * would be wasted. A caller that names the log of its reads can queue for its next attempt.
+   */
+  private boolean mustCallerQueue() {
+    return readLogId != LogIds.NONE
+        && contender.getReservationId() == Contention.NO_RESERVATION
+        && findConflictKey() != null;
   }
 
   private void awaitTurn(Runnable onTurn) {

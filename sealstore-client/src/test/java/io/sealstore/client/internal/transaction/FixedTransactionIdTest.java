@@ -14,6 +14,8 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
+import io.sealstore.client.Retry;
+import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.internal.ScriptedCluster;
@@ -30,6 +32,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +61,28 @@ class FixedTransactionIdTest {
         .allMatch(record -> record.originPosition() == SNAPSHOT);
     assertThat(refused.id()).isEqualTo(committed.id());
     assertThat(getValue(result).position().value()).isEqualTo(POSITION);
+  }
+
+  @Test
+  void spendsNoTurnOnAttemptThatHasReadReservedKey() {
+    cluster.environment.setLogId(1);
+    var result =
+        SnapshotClient.of(cluster.client)
+            .commitAttempt(
+                DEFAULT,
+                /* transactionId= */ null,
+                /* readLogId= */ 1,
+                /* reservationId= */ 0,
+                List.of(Precondition.ofVersion(KEY, 0)),
+                writes -> writes.delete(KEY));
+    cluster.answerRead(SNAPSHOT);
+    long requestId = cluster.receiveRequest(CommitRequest.class).requestId();
+    cluster.sendReply(
+        new CommitReply(requestId, Outcome.ofReservedKey(KEY.getHash()), /* isFromLog= */ false));
+
+    assertThat(getFailure(result, NotAppliedException.class).getRetries())
+        .containsExactly(new Retry(Retry.Cause.RESERVED, Optional.of(KEY)));
+    assertThat(cluster.hasRequests()).isFalse();
   }
 
   @Test
