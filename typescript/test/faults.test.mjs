@@ -1,0 +1,134 @@
+import assert from "node:assert/strict";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+import {
+  connectClient,
+  connectWithFaults,
+  createIdempotencyKey,
+  createPartition,
+  dropReply,
+  GATEWAY_URL,
+  readText,
+  refuseRequest,
+  relayReply,
+  startProxy,
+} from "./cluster.mjs";
+
+const denyRequest = (_, response) => refuseRequest(response, 403, "permission_denied");
+
+for (const hasKey of [false, true]) {
+  test(`applies once whatever happens to a commit, with hasKey=${hasKey}`, async (context) => {
+    const delayedRequests = [];
+    const faults = [
+      dropReply,
+      (forwardRequest, response) => {
+        delayedRequests.push(forwardRequest);
+        response.destroy();
+      },
+      // A proxy has repeated the request, and only the second copy was refused.
+      async (forwardRequest, response) => {
+        await buffer(await forwardRequest());
+        refuseRequest(response, 503, "overloaded");
+      },
+      (_, response) => response.writeHead(502).end("<html>"),
+    ];
+    const key = createPartition().createKey("sales");
+
+    for (const fault of faults) {
+      const client = await connectWithFaults(context, fault, dropReply);
+      const options = hasKey ? { idempotencyKey: createIdempotencyKey() } : {};
+      await client.runTransaction((transaction) => transaction.addToCounter(key, 1), options);
+    }
+    await buffer(await delayedRequests[0]());
+
+    assert.equal(await connectClient(context).getCounter(key), BigInt(faults.length));
+  });
+}
+
+test("reports an unknown outcome that another client resolves", async (context) => {
+  const key = createPartition().createKey("seat");
+  const client = await connectWithFaults(context, dropReply, denyRequest);
+
+  const error = await client.runTransaction((transaction) => transaction.put(key, "sold")).catch((error) => error);
+
+  const otherClient = connectClient(context);
+  assert.equal(error.name, "OutcomeUnknownError");
+  assert.equal(await otherClient.resolveOutcome(error.transactionId), (await otherClient.getRecords([key]))[0].version);
+});
+
+test("reports no refusal of a repeat with an idempotency key as final", async (context) => {
+  const key = createPartition().createKey("seat");
+  const client = await connectWithFaults(context, dropReply, denyRequest);
+  const sellSeat = (transaction) => transaction.put(key, "sold");
+  const idempotencyKey = createIdempotencyKey();
+
+  await assert.rejects(client.runTransaction(sellSeat, { idempotencyKey }), { name: "OutcomeUnknownError" });
+
+  assert.equal((await client.runTransaction(sellSeat, { idempotencyKey })).isDuplicate, true);
+});
+
+test("passes silent, broken and unsuitable gateways", async (context) => {
+  const handlers = [
+    () => {},
+    () => {},
+    (_, __, response) => response.destroy(),
+    (_, __, response) => denyRequest(_, response),
+  ];
+  const urls = await Promise.all(handlers.map((handler) => startProxy(context, handler)));
+  const key = createPartition().createKey("sales");
+
+  // Each client starts at a random gateway.
+  const clients = Array.from({ length: 20 }, () => connectClient(context, [...urls, GATEWAY_URL]));
+  await Promise.all(clients.map((client) => client.runTransaction((transaction) => transaction.addToCounter(key, 1))));
+
+  assert.equal(await clients[0].getCounter(key), 20n);
+});
+
+test("times out at a silent gateway", async (context) => {
+  const client = connectClient(context, await startProxy(context, () => {}), 200);
+
+  await assert.rejects(readText(client, createPartition().createKey("seat")), { reason: "timeout" });
+});
+
+test("continues a feed whose streams end within a page", async (context) => {
+  let streamCount = 0;
+  const url = await startProxy(context, async (path, forwardRequest, response) => {
+    if (!path.startsWith("/v1/changes") || ++streamCount > 4) {
+      return relayReply(forwardRequest, response);
+    }
+    let events = "";
+    for await (const chunk of (await forwardRequest()).setEncoding("utf8")) {
+      events += chunk;
+      if (events.split("event: progress").length > 1 + (streamCount % 2)) break;
+    }
+    response.end(events.slice(0, events.lastIndexOf("event: progress") - 5));
+  });
+  const client = connectClient(context, url);
+  const table = createPartition().partition;
+  const key = createPartition(table).createKey("\u2028");
+  const after = (await client.scanTable(table).next()).value;
+  const positions = [];
+  for (const value of ["first", "second", "third"]) {
+    positions.push((await client.runTransaction((transaction) => transaction.put(key, value))).position);
+  }
+  positions.push((await client.runTransaction((transaction) => transaction.delete(key))).position);
+
+  const transactions = [];
+  for await (const page of client.readChanges({ after, tables: [table] })) {
+    transactions.push(...page.transactions);
+    if (streamCount > 4 && page.position >= positions[3]) break;
+  }
+
+  assert.deepEqual(
+    transactions.map(({ position }) => position),
+    positions,
+  );
+  assert.deepEqual(transactions[1].puts, [{ key, value: Buffer.from("second"), expiryTime: undefined }]);
+  assert.deepEqual(transactions[3].deletes, [key]);
+});
+
+test("refuses a feed from a position of another log", async (context) => {
+  const pages = connectClient(context).readChanges({ after: { position: 1n, logId: 12345n } });
+
+  await assert.rejects(pages.next(), { reason: "position_trimmed" });
+});
