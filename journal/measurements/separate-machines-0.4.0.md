@@ -27,3 +27,8 @@ Single machines lost up to 1.6 cores to steal time. A probe that only sends the 
 
 Three mistakes of the method make these figures too low. Generators of 2 cores were saturated with 2,500 connections each. The servers' warm-up yields to load, and ended only after 5 minutes.
 And both runs followed an interrupted one on the same data, so a third of the cold visits found free seats, instead of 44%.
+
+## Second attempt
+
+Since then the reservation queue, the write bounds, the gateway's request state and the detection of a slow sequencer have changed, and checkpoints have become files.
+One host shows neither the saturated sequencer nor the transfer of files over a network that commits share. **Does the same number of cores now carry the load without an epoch change, on three stripes of 8 GiB disks?**
