@@ -21,7 +21,8 @@ The second collapse of the real run did not appear; the simulator's CPUs have no
 **Fix.** The client's window is also full at 16,384 unanswered commits, so new transactions wait there. A lower limit would stop reads
 sooner in an outage of the log. It was not measured on real processes.
 
-**Second fix.** 8,000 commits/s of 8 KB on one connection, with the same pause, still had 2,524 refusals. The window now counts 8 MiB, with 512 bytes to 64 KiB per commit, so that one large commit holds back no read.
+**Second fix.** 8,000 commits/s of 8 KB on one connection, with the same pause, still had 2,524 refusals. The window now counts 8 MiB, with 512 bytes to 64 KiB per commit, so that one large commit holds back few reads.
+With a separate limit for the reads, 2 of 12 seeds still failed: as the window reopened, 1,024 waiting reads became another 8 MB of commits. Both now share one window.
 
 **Limit.** A gateway's memory is finite, so its byte limits still refuse the backlog of many such connections, or of commits above 128 KiB. The manual states them.
 

@@ -82,9 +82,13 @@ public final class Throttle {
     notice.renew(overload, nowNanos);
   }
 
-  /** Returns whether further requests must wait in the client. */
+  /**
+   * Returns whether further requests must wait in the client. Each first read can become a commit,
+   * so the unanswered commits take their share of the same window.
+   */
   boolean isWindowFull() {
-    return unansweredCount >= windowCount || unansweredCommitBytes >= MAX_UNANSWERED_COMMIT_BYTES;
+    return unansweredCount + windowCount * unansweredCommitBytes / MAX_UNANSWERED_COMMIT_BYTES
+        >= windowCount;
   }
 
   void addWaitingRequest(Request request) {
