@@ -21,6 +21,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter
     implements DirectSocket.Listener, Consumer<Message> {
   private final SocketPeer peer;
   private final Channel channel;
+  private final boolean isLastHop;
 
   /** The start of a frame. It grows with the bytes received, not with the size that they claim. */
   private @Nullable ByteBuf partialFrame;
@@ -31,6 +32,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter
   FrameReader(SocketPeer peer, Channel channel) {
     this.peer = peer;
     this.channel = channel;
+    this.isLastHop =
+        peer.host.getEnvironment().getSelf().nodeId().equals(NetworkHost.CLIENT_NODE_ID);
   }
 
   int getBufferBytes() {
@@ -101,11 +104,11 @@ final class FrameReader extends ChannelInboundHandlerAdapter
   private void readFrame(ByteBuf input) {
     Consumer<List<Message>> prefetcher = peer.host.getEnvironment().getPrefetcher();
     if (prefetcher == null) {
-      Frames.readFrame(input, peer.getVersion(), this);
+      Frames.readFrame(input, peer.getVersion(), isLastHop, this);
       return;
     }
     List<Message> messages = new ArrayList<>();
-    Frames.readFrame(input, peer.getVersion(), messages::add);
+    Frames.readFrame(input, peer.getVersion(), isLastHop, messages::add);
     if (messages.size() > 1) {
       prefetcher.accept(messages);
     }

@@ -88,7 +88,7 @@ final class Frames {
   }
 
   /** Consumes the first frame, which must be complete, and passes on its messages. */
-  static void readFrame(ByteBuf input, int version, Consumer<Message> receiver) {
+  static void readFrame(ByteBuf input, int version, boolean isLastHop, Consumer<Message> receiver) {
     int frameBytes = input.getIntLE(input.readerIndex());
     int checksum = input.getIntLE(input.readerIndex() + CHECKSUM_INDEX);
     int startIndex = input.skipBytes(HEADER_BYTES).readerIndex();
@@ -103,7 +103,7 @@ final class Frames {
         throw new MalformedDataException(
             "a message starts after fullFrameBytes=" + FULL_FRAME_BYTES);
       }
-      receiver.accept(MessageCodec.readNextMessage(input, version));
+      receiver.accept(MessageCodec.readNextMessage(input, version, isLastHop));
     } while (input.isReadable());
     input.writerIndex(endIndex);
   }

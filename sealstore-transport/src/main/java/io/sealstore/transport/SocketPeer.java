@@ -205,7 +205,11 @@ abstract class SocketPeer implements Peer {
       output = Sockets.ALLOCATOR.directBuffer(frames.writerIndex());
       try {
         while (frames.isReadable()) {
-          Frames.readFrame(frames, version, message -> addMessage(message, commonVersion));
+          Frames.readFrame(
+              frames,
+              version,
+              /* isLastHop= */ false,
+              message -> addMessage(message, commonVersion));
         }
       } finally {
         frames.release();

@@ -2,6 +2,7 @@ package io.sealstore.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.lang.invoke.MethodHandle;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,19 +48,35 @@ final class EncodedList<T extends Record> extends AbstractList<T> implements Ran
     if (elementCount == 0) {
       return List.of();
     }
-    int sizeBytes = input.readIntLE();
-    if (sizeBytes < elementCount || sizeBytes > input.readableBytes()) {
-      throw new MalformedDataException(
-          "sizeBytes="
-              + sizeBytes
-              + " is invalid for elementCount="
-              + elementCount
-              + " and remainingBytes="
-              + input.readableBytes());
-    }
+    int sizeBytes = readSizeBytes(input, elementCount);
     byte[] bytes = new byte[sizeBytes];
     input.readBytes(bytes);
     return new EncodedList<>(elementType, elementCount, bytes, 0, sizeBytes);
+  }
+
+  /** As {@link #readList}, but decodes the elements in place, without a copy of their encoding. */
+  static List<Object> decodeList(MethodHandle elementReader, ByteBuf input) throws Throwable {
+    int elementCount = FieldCodecs.readListSize(input);
+    if (elementCount == 0) {
+      return List.of();
+    }
+    int sizeBytes = readSizeBytes(input, elementCount);
+    int startIndex = input.readerIndex();
+    List<Object> elements = FieldCodecs.readElements(elementReader, input, elementCount);
+    if (input.readerIndex() - startIndex != sizeBytes) {
+      throw new MalformedDataException("the elements of a list do not have sizeBytes=" + sizeBytes);
+    }
+    return elements;
+  }
+
+  private static int readSizeBytes(ByteBuf input, int elementCount) {
+    int sizeBytes = input.readIntLE();
+    if (sizeBytes < elementCount || sizeBytes > input.readableBytes()) {
+      throw new MalformedDataException(
+          "sizeBytes=%s is invalid for elementCount=%s and remainingBytes=%s"
+              .formatted(sizeBytes, elementCount, input.readableBytes()));
+    }
+    return sizeBytes;
   }
 
   static <T extends Record> void writeList(Class<T> elementType, ByteBuf output, List<T> list) {

@@ -147,9 +147,11 @@ final class FieldCodecs {
 
   static List<Object> readList(MethodHandle elementReader, ByteBuf input) throws Throwable {
     int size = readListSize(input);
-    if (size == 0) {
-      return List.of();
-    }
+    return size == 0 ? List.of() : readElements(elementReader, input, size);
+  }
+
+  static List<Object> readElements(MethodHandle elementReader, ByteBuf input, int size)
+      throws Throwable {
     List<Object> elements = new ArrayList<>(size);
     for (int index = 0; index < size; index++) {
       elements.add((Object) elementReader.invokeExact(input));

@@ -24,6 +24,10 @@ public final class MessageCodec {
   private static final @Nullable TypeCodec[][] CODECS =
       new TypeCodec[VERSION_COUNT][TYPES_BY_ID.length];
 
+  /** As {@link #CODECS}, for a recipient that forwards nothing. */
+  private static final @Nullable TypeCodec[][] LAST_HOP_CODECS =
+      new TypeCodec[VERSION_COUNT][TYPES_BY_ID.length];
+
   static {
     for (Class<?> type : TYPES) {
       int id = Objects.requireNonNull(type.getAnnotation(WireId.class), type.getName()).value();
@@ -64,7 +68,10 @@ public final class MessageCodec {
    */
   public static void writeMessage(ByteBuf output, Message message, int version) {
     int id = Objects.requireNonNull(IDS_BY_TYPE.get(message.getClass()));
-    RecordCodec.write(getCodec(id, message.getClass(), version), output.writeByte(id), message);
+    RecordCodec.write(
+        getCodec(id, message.getClass(), version, /* isLastHop= */ false),
+        output.writeByte(id),
+        message);
   }
 
   /** Decodes the result of {@link #writeMessage(ByteBuf, Message)}. */
@@ -78,13 +85,16 @@ public final class MessageCodec {
    * @throws MalformedDataException if they are not exactly one valid message
    */
   public static Message readMessage(ByteBuf input, int version) {
-    Message message = readNextMessage(input, version);
+    Message message = readNextMessage(input, version, /* isLastHop= */ false);
     RecordCodec.checkEnd(message.getClass(), input);
     return message;
   }
 
-  /** As {@link #readMessage(ByteBuf, int)}, but further bytes may follow the message. */
-  public static Message readNextMessage(ByteBuf input, int version) {
+  /**
+   * As {@link #readMessage(ByteBuf, int)}, but further bytes may follow the message. If {@code
+   * isLastHop}, its {@link Forwarded} lists are decoded at once, which saves a copy.
+   */
+  public static Message readNextMessage(ByteBuf input, int version, boolean isLastHop) {
     int id = input.isReadable() ? input.readUnsignedByte() : 0;
     Class<?> type = TYPES_BY_ID[id];
     if (type == null) {
@@ -92,7 +102,7 @@ public final class MessageCodec {
     }
     int startIndex = input.readerIndex();
     try {
-      return (Message) RecordCodec.readValue(getCodec(id, type, version), type, input);
+      return (Message) RecordCodec.readValue(getCodec(id, type, version, isLastHop), type, input);
     } catch (MalformedDataException e) {
       // The request id is the first component of every such message.
       throw ClientMessage.class.isAssignableFrom(type)
@@ -102,16 +112,17 @@ public final class MessageCodec {
     }
   }
 
-  private static TypeCodec getCodec(int id, Class<?> type, int version) {
-    TypeCodec codec = CODECS[version][id];
+  private static TypeCodec getCodec(int id, Class<?> type, int version, boolean isLastHop) {
+    @Nullable TypeCodec[] codecs = (isLastHop ? LAST_HOP_CODECS : CODECS)[version];
+    TypeCodec codec = codecs[id];
     if (codec == null) {
       if (VersionRange.getFirstVersion(type) > version) {
         throw new UnsupportedVersionException(
             "message=%s needs version=%s, but version=%s is in use"
                 .formatted(type.getSimpleName(), VersionRange.getFirstVersion(type), version));
       }
-      codec = RecordCodec.getCodec(type, version);
-      CODECS[version][id] = codec;
+      codec = RecordCodec.getCodec(type, version, isLastHop);
+      codecs[id] = codec;
     }
     return codec;
   }

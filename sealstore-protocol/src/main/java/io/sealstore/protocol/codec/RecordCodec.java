@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * enum, record, or a List of any of these but the primitives.
  */
 public final class RecordCodec {
-  private record CodecKey(Class<?> type, int version) {}
+  private record CodecKey(Class<?> type, int version, boolean isLastHop) {}
 
   private static final Map<CodecKey, TypeCodec> CODECS = new ConcurrentHashMap<>();
 
@@ -74,12 +74,19 @@ public final class RecordCodec {
   }
 
   static TypeCodec getCodec(Class<?> type, int version) {
-    return CODECS.computeIfAbsent(new CodecKey(type, version), RecordCodec::composeCodec);
+    return getCodec(type, version, /* isLastHop= */ false);
+  }
+
+  /** See {@link TypeCodec#composeRecord}. */
+  static TypeCodec getCodec(Class<?> type, int version, boolean isLastHop) {
+    return CODECS.computeIfAbsent(
+        new CodecKey(type, version, isLastHop), RecordCodec::composeCodec);
   }
 
   private static TypeCodec composeCodec(CodecKey key) {
     try {
-      return TypeCodec.composeCodec(key.type(), key.version()).castTo(Object.class);
+      return TypeCodec.composeRecord(key.type(), key.version(), key.isLastHop())
+          .castTo(Object.class);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("type=" + key.type() + " is not a public record", e);
     }

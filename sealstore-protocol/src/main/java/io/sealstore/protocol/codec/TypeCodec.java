@@ -53,7 +53,7 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
     }
     if (type instanceof Class<?> rawType) {
       if (rawType.isRecord()) {
-        return composeRecord(rawType, version);
+        return composeRecord(rawType, version, /* isLastHop= */ false);
       }
       if (rawType.isEnum()) {
         return composeEnum(rawType, version);
@@ -87,14 +87,28 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
             .bindTo(element.writer));
   }
 
-  private static TypeCodec composeForwarded(ParameterizedType list)
+  private static TypeCodec composeForwarded(ParameterizedType list, boolean isLastHop)
       throws ReflectiveOperationException {
     Type elementType = list.getActualTypeArguments()[0];
+    MethodHandle reader =
+        isLastHop
+            ? LOOKUP
+                .findStatic(
+                    EncodedList.class,
+                    "decodeList",
+                    methodType(List.class, MethodHandle.class, ByteBuf.class))
+                .bindTo(
+                    composeCodec(elementType, VersionRange.FIRST_VERSION)
+                        .castTo(Object.class)
+                        .reader)
+            : LOOKUP
+                .findStatic(
+                    EncodedList.class,
+                    "readList",
+                    methodType(List.class, Class.class, ByteBuf.class))
+                .bindTo(elementType);
     return new TypeCodec(
-        LOOKUP
-            .findStatic(
-                EncodedList.class, "readList", methodType(List.class, Class.class, ByteBuf.class))
-            .bindTo(elementType),
+        reader,
         LOOKUP
             .findStatic(
                 EncodedList.class,
@@ -118,14 +132,15 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
         .castTo(type);
   }
 
-  private static TypeCodec composeRecord(Class<?> type, int version)
+  /** If {@code isLastHop}, the reader decodes the record's {@link Forwarded} lists at once. */
+  static TypeCodec composeRecord(Class<?> type, int version, boolean isLastHop)
       throws ReflectiveOperationException {
     RecordComponent[] components = type.getRecordComponents();
     MethodHandle[] fieldReaders = new MethodHandle[components.length];
     MethodHandle writer = MethodHandles.empty(methodType(void.class, ByteBuf.class, type));
     // foldArguments runs its second argument first, so the writer is built from the last field.
     for (int index = components.length - 1; index >= 0; index--) {
-      TypeCodec field = composeComponent(components[index], version);
+      TypeCodec field = composeComponent(components[index], version, isLastHop);
       MethodHandle accessor = LOOKUP.unreflect(components[index].getAccessor());
       fieldReaders[index] = field.reader;
       writer =
@@ -144,14 +159,15 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
     return new TypeCodec(reader, writer);
   }
 
-  private static TypeCodec composeComponent(RecordComponent component, int version)
+  private static TypeCodec composeComponent(
+      RecordComponent component, int version, boolean isLastHop)
       throws ReflectiveOperationException {
     int firstVersion = VersionRange.getFirstVersion(component);
     TypeCodec codec;
     if (component.isAnnotationPresent(Varint.class)) {
       codec = findLeaf("Varint", long.class);
     } else if (component.isAnnotationPresent(Forwarded.class)) {
-      codec = composeForwarded((ParameterizedType) component.getGenericType());
+      codec = composeForwarded((ParameterizedType) component.getGenericType(), isLastHop);
     } else {
       codec = composeCodec(component.getGenericType(), Math.max(version, firstVersion));
     }

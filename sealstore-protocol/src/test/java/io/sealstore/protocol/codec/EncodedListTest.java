@@ -3,6 +3,7 @@ package io.sealstore.protocol.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.netty.buffer.Unpooled;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ class EncodedListTest {
       ReadReply received = RecordCodec.decode(ReadReply.class, bytes);
       assertThat(RecordCodec.encode(actual.get(index))).isEqualTo(bytes);
       assertThat(RecordCodec.encode(received)).isEqualTo(bytes);
-      assertThat(List.of(actual.get(index), received))
+      assertThat(List.of(actual.get(index), received, readAtLastHop(bytes)))
           .allSatisfy(reply ->
               assertThat(RecordCodec.encode(new ReadReply(1, 2, List.copyOf(reply.values()))))
                   .isEqualTo(bytes));
@@ -51,6 +52,13 @@ class EncodedListTest {
 
     assertThatExceptionOfType(MalformedDataException.class)
         .isThrownBy(() -> RecordCodec.decode(ReadReply.class, bytes).values().get(0));
+    assertThatExceptionOfType(MalformedDataException.class).isThrownBy(() -> readAtLastHop(bytes));
+  }
+
+  private static ReadReply readAtLastHop(byte[] bytes) {
+    TypeCodec codec =
+        RecordCodec.getCodec(ReadReply.class, VersionRange.FIRST_VERSION, /* isLastHop= */ true);
+    return RecordCodec.read(codec, ReadReply.class, Unpooled.wrappedBuffer(bytes));
   }
 
   private List<VersionedValue> addValues() {
