@@ -14,6 +14,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Checkpoints, trim and restore](decisions/checkpoints.md)
 - [The client's core](decisions/client-core.md)
 - [The cost of the clients](decisions/client-cost.md)
+- [The client's cache misses](decisions/client-cache-misses.md)
 - [What an application needs to adopt the store](decisions/client-distribution.md)
 - [What the client may conclude about a commit](decisions/client-outcomes.md)
 - [Layers of the client, flush order, backoff, pauses and timing constants](decisions/code-structure.md)

@@ -19,7 +19,7 @@ the copy of the last commit 6% and the clocks 4%. The hottest instructions are t
 
 The wrong guess was that a few objects explained the cost. Encoding a record once and forwarding replies as bytes each added a copy in the client, together 13% of its allocation.
 What is left needs another design: one reused object per transaction instead of about twenty, writes that go straight into the encoded record, and no locks on the event loop.
-The public API allows a function to write from any thread, and returns three futures per transaction.
+The public API allows a function to write from any thread, and returns three futures per transaction. [The next attempt](client-cache-misses.md) found another cause.
 
 A blocking call used to wake the event loop only to be woken by it for its function. It now starts the function itself. Over the 101 rows of `bench-api`, the geometric mean of the
 median latencies is 0.91 times that of 0.3.0, with all other changes of 0.4.0. Single rows were up to 1.8 times slower in that one run, most of them of under 2 ms; they were not repeated.
@@ -37,6 +37,14 @@ Every role still takes 35 to 40% more per commit, the sequencer and storage too,
 - Abandoned holds keep their seats for 10 s, so there are 0.81 declines per commit instead of 0.64.
 - A payment reads and writes its key. Only a reader knows that the key is unused, so the payment cannot reuse its hold.
 
+**On 14 quiet CPUs the gap is larger,** 53%: 103, 108 and 112 thousand commits/s against 194, 231 and 237. At a higher rate, more seats are held by abandoned holds.
+A run at a similar share of held seats had 1.25 declines and about 2.1 reads per commit, against 0.64 and 1.2. So the form sends about 45% more requests per commit,
+and would be 30% slower even if expiry and keys cost nothing. The goal of 15% cannot be met in commits per second.
+
+The largest avoidable cost was the reader's expiry heap: its store thread took 12 us per commit instead of 5.4. Most holds are overwritten within 10 ms, but each left an element
+that cost a lookup and a removal 10 s later, partly while the reader's loop waited. `RecentExpiries` now drops those first. In profiles on a busy machine, purges fell from 7.7 to 4.6% of the reader,
+and the loop's waits for the store from 8.7 to 3.7%. The readers' compilers took another 7 us, which is warm-up: a log of deoptimizations showed no loop.
+
 ## Python on a hot key
 
 A transaction took three requests: a read, a transaction id and the commit. The first read now returns the id, so a turn holds the key for one request less.
@@ -47,7 +55,12 @@ A transaction took three requests: a read, a transaction id and the commit. The 
 | Three runs on the busy machine | 230, 174, 184 | 48, 48, 67 | 62, 71, 85 | 5.6 and 2.4 |
 
 With 8 and 32 processes, the quietest run reached 425 and 457 against 407 and 428. The rate of 0.2.0 comes from one client that wins again and again, while others wait for the whole run of 5 s.
-Now they take turns, and a turn waits for a process to be scheduled. A loser still makes up to 12 attempts before it queues, because a failed comparison does not say that a queue exists. That is the next step.
+Now they take turns, and a turn waits for a process to be scheduled. A loser still makes up to 12 attempts before it queues, because a failed comparison does not say that a queue exists.
+
+**That was the wrong cause.** A table of the keys with waiters, which made a loser queue at once, changed nothing (35 and 90 commits/s against 39 and 82; commit "Race silent gateways in Python"), and was removed.
+A timeline of all requests then showed that half of the turns were wasted. A commit that met a reservation queued within its request, failed its comparison in its turn, and queued again for the next attempt.
+Now it fails at once if it has read the reserved key. In single traced runs of 64 processes, the steady rate rose from 67 to 175 commits/s, on a machine whose load fell meanwhile. Each turn now commits, and takes as long as a lone client's transaction.
+When all start at once, the first second still goes to 12 lost attempts each.
 
 ## Other calls
 
@@ -56,4 +69,5 @@ Beside 0.3.0, the six requests of `scripts/benchmark http` reached 0.95 to 1.32 
 ## Loading
 
 On separate machines, 32 loaders took 79 ms per section, so latency limited the load of 40M records. There are now 128. On one host, where the CPUs limit it, 4M records took 7.1 s instead of 10.2 s with 0.3.0.
-The gain on separate machines is not measured.
+On separate machines, 40M records then took 56 s. The one loading generator had 2 cores, and needs about 25 s of CPU time for them before TLS and the network.
+So all generators of a run now load a share, and generator 0 then loads whatever is absent. That was not measured on separate machines.
