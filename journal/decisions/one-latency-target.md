@@ -8,7 +8,7 @@ Two controllers estimated a base latency in order to tell a slow path from a que
 - `ConcurrencyLimit` called any delay of 50 ms above the base an overload if it did not shrink within 1 s. A checkpoint that slows the fsyncs does exactly that.
   The limit is the completion rate times 30 ms, so at a latency of 100 ms each round lowered the rate, down to 512 requests per round trip.
   In the unit test's model at 90% load, a latency of 60, 100 and 150 ms for 5 s refused 88,000, 118,000 and 152,000 of 450,000 requests, although the capacity was unchanged.
-  That fits a run on 32 CPUs, which refused 12,000 to 20,000 transactions a second with dips to half the rate. That run was not repeated, so this cause is inferred.
+  That fits a run on 32 CPUs, which refused 12,000 to 20,000 transactions a second with dips to half the rate. That run was not repeated, so this cause is inferred, and the new rule is tested only in that model and the simulator.
 
 ## Appends
 
