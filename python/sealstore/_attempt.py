@@ -20,7 +20,7 @@ class Attempt:
         self._start_time = time.monotonic()
         self._transaction_id: str | None = None
         self.position: str | None = None
-        self.read_conflict: NotAppliedError | None = None
+        self.read_failure: NotAppliedError | None = None
 
     def get_transaction_id(self) -> str | None:
         """Returns the id that came with the first read, while that is recent."""
@@ -34,9 +34,9 @@ class Attempt:
         try:
             reply = self._gateways.send_request(operation, body | {"options": options}, self._deadline)
         except NotAppliedError as error:
-            if error.retry is not None:
-                # The attempt is lost even if the function catches the error.
-                self.read_conflict = error
+            if error.retry is not None or error.reason in ("quota_exceeded", "permission_denied"):
+                # The attempt is lost even if the function catches the error, and leaves an idempotency key unused.
+                self.read_failure = error
             raise
         self.position, self._retry_token = reply["position"], reply["retryToken"]
         self._transaction_id = reply.get("transactionId", self._transaction_id)

@@ -46,8 +46,8 @@ def run_attempt(
         if is_interruption(error):
             raise
         failure = error
-    if transaction._attempt.read_conflict is not None:
-        raise transaction._attempt.read_conflict
+    if transaction._attempt.read_failure is not None:
+        raise transaction._attempt.read_failure
     options = transaction._attempt.encode_options()
     stored_result = transaction._encode_stored_result()
     if failure is None and (writes := transaction._encode_writes()):

@@ -58,6 +58,18 @@ class DeadlineKeyTest(PaymentCase):
 
         self.assertEqual(self.client.run_transaction(copy_value, idempotency_key=self.key).value, b"current")
 
+    def test_leaves_key_unused_after_read_is_refused_for_quota_or_grant(self):
+        for status, reason in ((429, "quota_exceeded"), (403, "permission_denied")):
+            key = self.create_deadline_key(reason)
+
+            def refuse_read(path, body):
+                return create_refusal(status, reason) if path == "/v1/read" else forward_request(path, body)
+
+            with mock.patch("cluster_case.forward_request", refuse_read), self.assertRaises(OutcomeUnknownError):
+                self.connect_with_faults([]).run_transaction(self.sell_seat, idempotency_key=key)
+            self.delete_record(self.seat)
+            self.assertTrue(self.client.run_transaction(self.sell_seat, idempotency_key=key).value)
+
     def test_keeps_refusal_for_delayed_commit_and_later_calls(self):
         delayed_commits = []
         self.pay_with_unknown_outcome(self.connect_with_faults([delayed_commits.append, deny_request]))

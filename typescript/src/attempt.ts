@@ -1,5 +1,5 @@
 import type { Deadline } from "./deadline.js";
-import { NotAppliedError } from "./errors.js";
+import { hasReason, NotAppliedError } from "./errors.js";
 import type { Gateways, RequestBody } from "./gateways.js";
 import { encodeRange, readRecords, scanRecords } from "./reads.js";
 import { encodeKey, formatKey, type Key, type StoredRecord } from "./values.js";
@@ -15,8 +15,8 @@ interface ReadReply {
 
 /** The reads of one run of a transaction's function, which all have the snapshot of the first. */
 export class Attempt {
-  /** The attempt is lost even if the function catches this error. */
-  readConflict?: NotAppliedError;
+  /** The attempt is lost even if the function catches this error, and leaves an idempotency key unused. */
+  readFailure?: NotAppliedError;
   readonly #gateways: Gateways;
   readonly #deadline: Deadline;
   readonly #startMillis = performance.now();
@@ -91,8 +91,11 @@ export class Attempt {
       this.#transactionId = reply.transactionId ?? this.#transactionId;
       return reply;
     } catch (error) {
-      if (error instanceof NotAppliedError && error.retry) {
-        this.readConflict = error;
+      if (
+        hasReason(error, "quota_exceeded", "permission_denied") ||
+        (error instanceof NotAppliedError && error.retry)
+      ) {
+        this.readFailure = error;
       }
       throw error;
     }

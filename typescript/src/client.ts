@@ -20,6 +20,7 @@ import { type TransactionFunction, type TransactionResult, TransactionRunner } f
 import {
   type Bytes,
   type Counter,
+  checkOptions,
   decodeCounter,
   decodeRecord,
   encodeKey,
@@ -51,6 +52,7 @@ export class Client {
 
   /** `urls` are those of the gateways' HTTP listeners, as an array or comma-separated. */
   constructor(urls: string | readonly string[], options: ClientOptions = {}) {
+    checkOptions(options, "credentialsDirectory", "identity", "timeoutMillis", "allowInsecure");
     const { credentialsDirectory, identity = "read-write", timeoutMillis = 10_000, allowInsecure = false } = options;
     const secureContext =
       credentialsDirectory === undefined ? undefined : loadCredentials(credentialsDirectory, identity);
@@ -70,8 +72,10 @@ export class Client {
    */
   async runTransaction<Value>(
     run: TransactionFunction<Value>,
-    { idempotencyKey, timeoutMillis = this.#timeoutMillis }: TransactionOptions = {},
+    options: TransactionOptions = {},
   ): Promise<TransactionResult<Value>> {
+    checkOptions(options, "idempotencyKey", "timeoutMillis");
+    const { idempotencyKey, timeoutMillis = this.#timeoutMillis } = options;
     return new TransactionRunner(this.#gateways, new Deadline(timeoutMillis), run, idempotencyKey).runTransaction();
   }
 
@@ -128,7 +132,9 @@ export class Client {
   }
 
   /** Yields the committed transactions in log order, and an empty page about once a second. */
-  async *readChanges({ after, tables = [] }: ChangeFeedOptions = {}): AsyncGenerator<ChangePage> {
+  async *readChanges(options: ChangeFeedOptions = {}): AsyncGenerator<ChangePage> {
+    checkOptions(options, "after", "tables");
+    const { after, tables = [] } = options;
     const { position, logId } =
       after ?? (await this.#createReadSender()<{ position: string; logId: string }>("position", {}));
     yield* readChanges(

@@ -17,7 +17,7 @@ import {
 } from "./values.js";
 
 export interface ChangeFeedOptions {
-  /** The feed starts after this position of this log, such as a stored page. By default it starts now. */
+  /** The feed starts after this position of this log, such as a stored page. By default, at the first iteration. */
   after?: { position: bigint; logId: bigint };
   /** By default, all tables. */
   tables?: readonly string[];

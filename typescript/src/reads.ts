@@ -1,6 +1,7 @@
 import type { RequestBody } from "./gateways.js";
 import {
   type Bytes,
+  checkOptions,
   decodeRecord,
   encodeBytes,
   encodeKey,
@@ -44,7 +45,9 @@ export async function scanRecords(sendRead: ReadSender, start: Key, limit: numbe
   return records;
 }
 
-export function getLimit({ limit = Number.POSITIVE_INFINITY }: ScanOptions): number {
+export function getLimit(options: ScanOptions): number {
+  checkOptions(options, "prefix", "limit");
+  const { limit = Number.POSITIVE_INFINITY } = options;
   if (!(limit >= 1 && limit === Math.floor(limit))) {
     throw new RangeError(`limit=${limit} is not a positive integer`);
   }

@@ -1,3 +1,4 @@
+import { setImmediate } from "node:timers/promises";
 import { Attempt } from "./attempt.js";
 import {
   type CommitReply,
@@ -30,7 +31,7 @@ export class TransactionRunner<Value> {
     this.#gateways = gateways;
     this.#deadline = deadline;
     this.#function = run;
-    this.#key = key && { name: key.name, fields: encodeIdempotencyKey(key) };
+    this.#key = key === undefined ? undefined : { name: key.name, fields: encodeIdempotencyKey(key) };
   }
 
   async runTransaction(): Promise<TransactionResult<Value>> {
@@ -80,8 +81,13 @@ export class TransactionRunner<Value> {
     let [run] = await Promise.allSettled([(async () => this.#function(transaction))()]);
     transaction.endTransaction();
     await attempt.waitForReads();
-    if (attempt.readConflict) {
-      throw attempt.readConflict;
+    // Work that the function has not awaited now makes its next call, without which the writes are incomplete.
+    await setImmediate();
+    if (attempt.readFailure) {
+      throw attempt.readFailure;
+    }
+    if (run.status === "fulfilled" && transaction.lateCallError) {
+      run = { status: "rejected", reason: transaction.lateCallError };
     }
     if (run.status === "fulfilled" && transaction.storedResult && !this.#key) {
       run = { status: "rejected", reason: new TypeError("setStoredResult needs an idempotencyKey") };

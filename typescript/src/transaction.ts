@@ -3,7 +3,9 @@ import type { RequestBody } from "./gateways.js";
 import { getLimit, type ScanOptions } from "./reads.js";
 import {
   type Bytes,
+  checkOptions,
   copyBytes,
+  copyKey,
   type Entry,
   encodeBytes,
   encodeInteger,
@@ -32,6 +34,8 @@ interface Write {
 export class Transaction {
   /** @internal */
   storedResult?: JsonBytes;
+  /** @internal */
+  lateCallError?: Error;
   readonly #attempt: Attempt;
   readonly #writesByKey = new Map<string, Write>();
   readonly #additions: { key: JsonKey; [field: string]: unknown }[] = [];
@@ -51,7 +55,8 @@ export class Transaction {
   async getAll(keys: readonly Key[]): Promise<(Buffer | undefined)[]> {
     this.#checkActive();
     const writes = keys.map((key) => this.#writesByKey.get(formatKey(key)));
-    const storedValues = (await this.#attempt.readValues(keys.filter((_, index) => !writes[index]))).values();
+    const unwrittenKeys = keys.filter((_, index) => !writes[index]).map(copyKey);
+    const storedValues = (await this.#attempt.readValues(unwrittenKeys)).values();
     return writes
       .map((write) => (write ? write.value : storedValues.next().value))
       .map((value) => value && copyBytes(value));
@@ -66,7 +71,7 @@ export class Transaction {
     // Each own delete can hide one stored record.
     const records = await this.#attempt.scanRange(start, limit + writes.filter((write) => !write.value).length);
     return [...new Map([...records, ...writes].map((entry) => [formatKey(entry.key), entry])).values()]
-      .flatMap(({ key, value }) => (value ? [{ key, value: copyBytes(value) }] : []))
+      .flatMap(({ key, value }) => (value ? [{ key: copyKey(key), value: copyBytes(value) }] : []))
       .sort((left, right) => left.key.sortKey.compare(right.key.sortKey))
       .slice(0, limit);
   }
@@ -74,7 +79,7 @@ export class Transaction {
   put(key: Key, value: Bytes, expiry?: Expiry): void {
     this.#checkActive();
     this.#writesByKey.set(formatKey(key), {
-      key,
+      key: copyKey(key),
       value: copyBytes(value),
       expiryFields: expiry && encodeExpiry(expiry),
     });
@@ -82,12 +87,14 @@ export class Transaction {
 
   delete(key: Key): void {
     this.#checkActive();
-    this.#writesByKey.set(formatKey(key), { key });
+    this.#writesByKey.set(formatKey(key), { key: copyKey(key) });
   }
 
   /** Never conflicts. A sum outside the bounds fails the transaction with the reason "out_of_bounds". */
-  addToCounter(key: Key, delta: number | bigint, { minimum, maximum }: CounterBounds = {}): void {
+  addToCounter(key: Key, delta: number | bigint, bounds: CounterBounds = {}): void {
     this.#checkActive();
+    checkOptions(bounds, "minimum", "maximum");
+    const { minimum, maximum } = bounds;
     this.#additions.push({
       key: encodeKey(key),
       delta: encodeInteger("delta", delta),
@@ -134,7 +141,8 @@ export class Transaction {
 
   #checkActive(): void {
     if (this.#hasEnded) {
-      throw new Error("the transaction has ended; its function must await all of its work");
+      this.lateCallError = new Error("the transaction has ended; its function must await all of its work");
+      throw this.lateCallError;
     }
   }
 }

@@ -78,6 +78,22 @@ export function encodeInteger(name: string, value: number | bigint): string {
   return value.toString();
 }
 
+/** Throws unless `options` has only `names`, because a misspelled bound or idempotency key would be ignored. */
+export function checkOptions(options: object, ...names: string[]): void {
+  if (typeof options !== "object") {
+    throw new TypeError(`options=${options} is not an object with some of [${names.join(", ")}]`);
+  }
+  const unknownName = Object.keys(options).find((name) => !names.includes(name));
+  if (unknownName !== undefined) {
+    throw new TypeError(`option=${unknownName} is not one of [${names.join(", ")}]`);
+  }
+}
+
+/** The fields and buffers of a caller's key can change. */
+export function copyKey(key: Key): Key {
+  return new Key(key.table, key.partitionKey, key.sortKey);
+}
+
 export function encodeBytes(value: Bytes): JsonBytes {
   return { base64: copyBytes(value).toString("base64") };
 }

@@ -67,6 +67,26 @@ test("reports no refusal of a repeat with an idempotency key as final", async (c
   assert.equal((await client.runTransaction(sellSeat, { idempotencyKey })).isDuplicate, true);
 });
 
+test("leaves an idempotency key unused after a read was refused for a quota or a grant", async (context) => {
+  for (const [status, reason] of [
+    [429, "quota_exceeded"],
+    [403, "permission_denied"],
+  ]) {
+    const key = createPartition().createKey("seat");
+    const url = await startProxy(context, (path, forwardRequest, response) =>
+      path === "/v1/read" ? refuseRequest(response, status, reason) : relayReply(forwardRequest, response),
+    );
+    const sellSeat = async (transaction) => transaction.put(key, (await transaction.get(key)) ?? "sold");
+    const options = { idempotencyKey: createIdempotencyKey() };
+
+    await assert.rejects(connectClient(context, url).runTransaction(sellSeat, options), {
+      name: "OutcomeUnknownError",
+    });
+
+    assert.equal((await connectClient(context).runTransaction(sellSeat, options)).isDuplicate, false);
+  }
+});
+
 test("passes silent, broken and unsuitable gateways", async (context) => {
   const handlers = [
     () => {},
