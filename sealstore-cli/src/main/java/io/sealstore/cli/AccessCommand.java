@@ -2,13 +2,16 @@ package io.sealstore.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import io.sealstore.client.ClientConfig;
 import io.sealstore.tools.security.SettingsAdmin;
 import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.IdentityRule;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,13 +39,39 @@ final class AccessCommand {
   record IdentityRow(
       String name, boolean revoked, List<GrantRow> grants, @Nullable Long requestsPerSecond) {}
 
-  @Command(
-      name = "grant",
-      description = "Give an identity access to tables. Its first grant ends that to all others.")
-  static final class Grant extends SettingsCommand {
+  /** Changes the rule of one identity. */
+  abstract static class RuleCommand extends SettingsCommand {
     @Parameters(paramLabel = "NAME")
     String name;
 
+    /** The cluster has no list of identities, and a certificate may be on another machine. */
+    SettingsAdmin.Change updateRule(SettingsAdmin admin, UnaryOperator<IdentityRule> update)
+        throws InterruptedException {
+      SettingsAdmin.Change change = admin.updateRule(name, update);
+      if (!hasLocalCertificate()) {
+        System.err.printf(
+            "Warning: the credentials directory has no usable %s.pem with CN=%1$s. Check the name:"
+                + " the change applies only to certificates with that CN.%n",
+            name);
+      }
+      return change;
+    }
+
+    private boolean hasLocalCertificate() {
+      try {
+        ClientConfig named = config.loadClientConfig(Access.ADMIN).withIdentity(name);
+        Credentials credentials = named.toClusterAddresses().credentials();
+        return credentials != null && credentials.getIdentity().name().equals(name);
+      } catch (IllegalArgumentException _) {
+        return false;
+      }
+    }
+  }
+
+  @Command(
+      name = "grant",
+      description = "Give an identity access to tables. Its first grant ends that to all others.")
+  static final class Grant extends RuleCommand {
     @Option(
         names = "--table",
         paramLabel = "PATTERN",
@@ -60,30 +89,24 @@ final class AccessCommand {
     @Override
     SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
       Access level = Access.parseAccess(access);
-      return admin.updateRule(name, rule -> rule.addGrant(pattern, level));
+      return updateRule(admin, rule -> rule.addGrant(pattern, level));
     }
   }
 
   @Command(name = "revoke", description = "Remove one grant, or end all access of an identity.")
-  static final class Revoke extends SettingsCommand {
-    @Parameters(paramLabel = "NAME")
-    String name;
-
+  static final class Revoke extends RuleCommand {
     @Option(names = "--table", paramLabel = "PATTERN", description = "The pattern of the grant.")
     @Nullable String pattern;
 
     @Override
     SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
-      return admin.updateRule(
-          name, rule -> pattern == null ? rule.revokeAccess() : rule.removeGrant(pattern));
+      return updateRule(
+          admin, rule -> pattern == null ? rule.revokeAccess() : rule.removeGrant(pattern));
     }
   }
 
   @Command(name = "quota", description = "Limit the requests of an identity at each gateway.")
-  static final class Quota extends SettingsCommand {
-    @Parameters(paramLabel = "NAME")
-    String name;
-
+  static final class Quota extends RuleCommand {
     @ArgGroup(multiplicity = "1")
     Limit limit;
 
@@ -100,7 +123,7 @@ final class AccessCommand {
       if (!limit.isRemoved && limit.requestsPerSecond <= 0) {
         throw new IllegalArgumentException("rate=" + limit.requestsPerSecond + " is not positive");
       }
-      return admin.updateRule(name, rule -> rule.withRequestRate(limit.requestsPerSecond));
+      return updateRule(admin, rule -> rule.withRequestRate(limit.requestsPerSecond));
     }
   }
 

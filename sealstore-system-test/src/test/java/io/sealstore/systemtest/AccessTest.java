@@ -21,9 +21,11 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.security.SettingsAdmin;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
 import io.sealstore.transport.security.ClusterSettings;
+import io.sealstore.transport.security.IdentityRule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -273,6 +276,35 @@ class AccessTest {
     }
 
     assertThat(secure.runCommand("access list --json").assertSuccess()).isEqualTo(settings);
+  }
+
+  @Test
+  void warnsOfNameWithoutCertificate() throws Exception {
+    secure.issueIdentity("finance", "read-only");
+
+    assertThat(secure.runCommand("access revoke finanse").errorOutput()).contains("CN=finanse");
+    assertThat(secure.runCommand("access revoke finance").errorOutput()).doesNotContain("Warning");
+  }
+
+  @Test
+  void keepsOneOfTwoAdministratorsThatRevokeEachOther() throws Exception {
+    secure.issueIdentity("first", "admin");
+    secure.issueIdentity("second", "admin");
+    ClientConfig config = ClientConfig.load(secure.cluster().getClusterFile());
+    try (var first = new SettingsAdmin(config.withIdentity("first"));
+        var second = new SettingsAdmin(config.withIdentity("second"));
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var _ = List.of(first.fetchSettings(), second.fetchSettings());
+      var _ =
+          executor.invokeAll(
+              List.of(
+                  () -> first.updateRule("second", IdentityRule::revokeAccess),
+                  () -> second.updateRule("first", IdentityRule::revokeAccess)));
+    }
+
+    assertThat(secure.runCommand("access list").assertSuccess().lines())
+        .filteredOn(line -> line.matches("(first|second) +revoked"))
+        .hasSize(1);
   }
 
   @Test

@@ -70,7 +70,13 @@ public final class SettingsAdmin implements AutoCloseable {
       throw new IllegalArgumentException(
           "identity=" + name + " cannot limit itself; use another admin with --identity");
     }
-    return updateSettings(settings -> settings.updateRule(name, update));
+    return updateSettings(settings -> {
+      // A gateway may not know it yet, so two administrators could revoke each other.
+      if (settings.getRule(credentials.getIdentity()).hasGrants()) {
+        throw new IllegalArgumentException(credentials.getIdentity() + " has just been limited");
+      }
+      return settings.updateRule(name, update);
+    });
   }
 
   /** Returns when the nodes apply the change. */
