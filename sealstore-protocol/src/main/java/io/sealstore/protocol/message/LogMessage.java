@@ -1,10 +1,11 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.TagRange;
 import java.util.List;
 
-/** The log's data path, between its clients, the sequencer and storage. Wire ids 70 to 119. */
+/** The log's data path, between its clients, the sequencer and storage. Wire ids 70 to 109. */
 public sealed interface LogMessage extends Message {
   /**
    * Asks for one offset for an entry of about {@code entryBytes}. Only the sequencer's filter
@@ -120,9 +121,26 @@ public sealed interface LogMessage extends Message {
    * Discards the offsets below {@code trimOffset}. A storage node keeps the highest {@code
    * trimOffset}, and the {@code anchor} with the highest {@code anchorOffset}: bytes that tell a
    * reader where to restore from (rule 11).
+   *
+   * @param files all that a restore from {@code anchor} reads. The anchor changes with them.
+   * @param replayedOffset the sender has replayed the log through this offset, and {@code files}
+   *     are still the live ones there
+   * @param deletionOffset a file may be deleted if it was obsolete at this offset
    */
   @WireId(86)
-  record Trim(long trimOffset, long anchorOffset, byte[] anchor) implements LogMessage {}
+  record Trim(
+      long trimOffset,
+      long anchorOffset,
+      byte[] anchor,
+      LiveFiles files,
+      long replayedOffset,
+      long deletionOffset)
+      implements LogMessage {
+    /** Creates a trim of a log without files. */
+    public Trim(long trimOffset, long anchorOffset, byte[] anchor) {
+      this(trimOffset, anchorOffset, anchor, LiveFiles.NONE, anchorOffset, 0);
+    }
+  }
 
   /** Asks a storage node what it has kept of {@link Trim}. */
   @WireId(87)
@@ -130,8 +148,20 @@ public sealed interface LogMessage extends Message {
 
   /** {@code anchorOffset} is 0 if the node has no anchor. */
   @WireId(88)
-  record Anchor(long requestId, long trimOffset, long anchorOffset, byte[] anchor)
-      implements LogMessage {}
+  record Anchor(
+      long requestId,
+      long trimOffset,
+      long anchorOffset,
+      byte[] anchor,
+      LiveFiles files,
+      long replayedOffset,
+      long deletionOffset)
+      implements LogMessage {
+    /** Creates the reply of a log without files. */
+    public Anchor(long requestId, long trimOffset, long anchorOffset, byte[] anchor) {
+      this(requestId, trimOffset, anchorOffset, anchor, LiveFiles.NONE, anchorOffset, 0);
+    }
+  }
 
   /** Gives a replica an entry that has no offset yet, to keep in memory for a {@link Bind}. */
   @WireId(95)

@@ -5,4 +5,4 @@ package io.sealstore.protocol.message;
  * the arrays and lists in it.
  */
 public sealed interface Message
-    permits AdminMessage, ClientMessage, LayoutMessage, LogMessage, ReaderMessage {}
+    permits AdminMessage, ClientMessage, FileMessage, LayoutMessage, LogMessage, ReaderMessage {}

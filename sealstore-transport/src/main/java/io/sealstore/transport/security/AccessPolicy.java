@@ -8,6 +8,7 @@ import static java.util.Map.entry;
 
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.LogMessage;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,8 @@ public final class AccessPolicy {
           entry(AdminMessage.EntryHeaderRequest.class, ADMIN),
           // A backup reads the log.
           entry(AdminMessage.TrimLease.class, ADMIN),
+          entry(FileMessage.ReadFile.class, ADMIN),
+          entry(FileMessage.InventoryRequest.class, ADMIN),
           entry(LogMessage.AnchorRequest.class, ADMIN),
           entry(LogMessage.ReadEntries.class, ADMIN),
           entry(LogMessage.SubscribeEntries.class, ADMIN),
