@@ -55,6 +55,12 @@ public final class NodeHealth {
   /** Storage: the node holds every untrimmed entry of its stripe below this offset. */
   public long durableEndOffset;
 
+  /** Storage: the number of stored files that the node lacks as a member of its stripe. */
+  public int missingFileCount;
+
+  /** Storage: how many of those it has failed to copy. */
+  public int unrepairableFileCount;
+
   /** Storage: whether the node refuses writes for lack of disk space. */
   public boolean isDiskFull;
 

@@ -28,6 +28,7 @@ public final class DeviceCheck {
     List<String> names =
         directory.listFiles().reversed().stream()
             .filter(name -> !name.startsWith(Directory.CACHE_PREFIX))
+            .filter(name -> !name.startsWith(Directory.STORED_FILE_PREFIX))
             .toList();
     List<String> stateNames =
         names.stream()

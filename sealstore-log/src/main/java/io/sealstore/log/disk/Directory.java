@@ -11,6 +11,9 @@ public interface Directory {
   /** Starts the name of each file of a reader. They are a cache, and may be deleted at any time. */
   String CACHE_PREFIX = "shard-";
 
+  /** Starts the name of each file that a storage node keeps for the file service. */
+  String STORED_FILE_PREFIX = "stored-";
+
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
 

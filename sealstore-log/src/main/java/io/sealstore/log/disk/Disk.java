@@ -18,6 +18,10 @@ public interface Disk {
     STORAGE_STATE,
     /** Preallocation, deletion and scrubbing. */
     BACKGROUND,
+    /** Writes of stored files, which must not delay the log. */
+    FILE_WRITE,
+    /** Reads of stored files. */
+    FILE_READ,
     /** All changes of a reader's files. */
     SHARD_WRITE,
     /** The sequential load of a reader's records. */

@@ -17,7 +17,8 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Finds the released entries of this member's stripe that it lacks, in every untrimmed segment and
- * in the current epoch, and reports when none is left and the disk is verified (rules 3 and 6).
+ * in the current epoch, and reports when none is left, no file is missing and the disk is verified
+ * (rules 3, 6 and 17).
  */
 final class LogRepairer {
   /** A release needs only f+1 replicas, so the write to this one may still be on its way. */
@@ -37,6 +38,7 @@ final class LogRepairer {
   private final LocalLog log;
   private final ReleaseTracker releases;
   private final LogScrubber scrubber;
+  private final FileRepairer fileRepairer;
   private final RepairQueue queue;
 
   /** The end of the released offsets at each of the last ticks of this epoch, oldest first. */
@@ -68,12 +70,14 @@ final class LogRepairer {
       LocalLog log,
       ReleaseTracker releases,
       LogScrubber scrubber,
+      FileRepairer fileRepairer,
       LongSupplier appendedBytes) {
     this.context = context;
     this.environment = context.environment();
     this.log = log;
     this.releases = releases;
     this.scrubber = scrubber;
+    this.fileRepairer = fileRepairer;
     this.queue = new RepairQueue(context, settings, log, appendedBytes);
     environment
         .getMetrics()
@@ -82,6 +86,7 @@ final class LogRepairer {
             "Released offsets from the first one that this member lacks",
             this::getLag);
     log.addDamageListener(this::handleDamage);
+    log.getFiles().addDamageListener(() -> context.health().repairedEpoch = 0);
     log.addGroupListener(_ -> continueRepair());
     context.layouts().addListener(this::handleLayout);
     handleLayout(context.layouts().getLayout());
@@ -168,7 +173,8 @@ final class LogRepairer {
     if (isRepaired && finishedStripeIndex != stripeIndex && log.tryFinishFile()) {
       finishedStripeIndex = stripeIndex;
     }
-    context.health().repairedEpoch = isRepaired ? releases.getLayout().epoch() : 0;
+    context.health().repairedEpoch =
+        isRepaired && fileRepairer.isComplete() ? releases.getLayout().epoch() : 0;
     context.health().durableEndOffset = durableEndOffset;
     context.health().missingOffset = isComplete ? 0 : durableEndOffset;
     if (isUnfinished && !isStepScheduled) {

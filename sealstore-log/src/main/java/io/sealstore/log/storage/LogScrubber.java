@@ -7,18 +7,22 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.EntryIndex;
 import io.sealstore.log.storage.file.EntryLocation;
 import io.sealstore.log.storage.file.EntryReader;
+import io.sealstore.log.storage.file.LocalFiles;
 import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every stored entry from the device, in repeated scans. After a start and after any damage,
- * the disk is unverified until a whole scan has found no damage (rule 3). Those scans run at the
- * repair rate, and the others at the scrub rate.
+ * Reads every stored entry and file from the device, in repeated scans. After a start and after any
+ * damage, the disk is unverified until a whole scan has found no damage (rule 3). Those scans run
+ * at the repair rate, and the others at the scrub rate.
  */
 final class LogScrubber {
   private static final int MIN_STEPS_PER_SECOND = 8;
@@ -44,6 +48,11 @@ final class LogScrubber {
   private final long inheritedEpoch;
 
   private EntryIndex.@Nullable Scan scan;
+
+  /** The files that the scan has yet to read, the first one from {@link #filePosition} on. */
+  private final Deque<StoredFile> unreadFiles = new ArrayDeque<>();
+
+  private long filePosition;
   private long scanStartNanos;
   private boolean hasDamageDuringScan;
   private boolean isVerified;
@@ -62,7 +71,7 @@ final class LogScrubber {
     this.log = log;
     this.reader = new EntryReader(settings.files());
     this.inheritedEpoch = log.getIndex().getHighestEpoch();
-    this.isVerified = inheritedEpoch == 0;
+    this.isVerified = inheritedEpoch == 0 && log.getFiles().listCopies().isEmpty();
     this.verifiedNanos = environment.getNanoTime();
     Metrics metrics = environment.getMetrics();
     this.scrubbedBytes = metrics.getCounter("storage_scrubbed_bytes", "Bytes verified");
@@ -71,10 +80,11 @@ final class LogScrubber {
         "Damage that is older has been found and dropped; -1 while the disk is unverified",
         () -> isVerified ? (environment.getNanoTime() - verifiedNanos) / SECONDS.toNanos(1) : -1);
     log.addDamageListener(_ -> handleDamage());
+    log.getFiles().addDamageListener(this::handleDamage);
     scheduleStep(Timing.RETRY_INTERVAL_NANOS);
   }
 
-  /** Returns whether this incarnation has written or read every entry, with no damage since. */
+  /** Returns whether this incarnation has written or read everything, with no damage since. */
   boolean isVerified() {
     return isVerified;
   }
@@ -110,15 +120,40 @@ final class LogScrubber {
       scan = log.getIndex().startScan(environment.getRandom());
       scanStartNanos = environment.getNanoTime();
       hasDamageDuringScan = false;
+      unreadFiles.addAll(log.getFiles().listCopies());
     }
-    List<EntryLocation> locations =
-        scan.collectNextEntries(
-            Math.min(settings.files().chunkBytes(), getBytesPerSecond() / MIN_STEPS_PER_SECOND));
+    long stepBytes =
+        Math.min(settings.files().chunkBytes(), getBytesPerSecond() / MIN_STEPS_PER_SECOND);
+    if (tryReadFile(stepBytes)) {
+      return;
+    }
+    List<EntryLocation> locations = scan.collectNextEntries(stepBytes);
     if (locations.isEmpty()) {
       finishScan();
     } else {
       startRead(locations);
     }
+  }
+
+  /** Skips the files that are deleted, or whose damage is known. Returns false if none is left. */
+  private boolean tryReadFile(long stepBytes) {
+    LocalFiles files = log.getFiles();
+    while (!unreadFiles.isEmpty()
+        && (filePosition == unreadFiles.getFirst().sizeBytes()
+            || !files.hasIntactCopy(unreadFiles.getFirst()))) {
+      unreadFiles.removeFirst();
+      filePosition = 0;
+    }
+    StoredFile file = unreadFiles.peekFirst();
+    if (file == null) {
+      return false;
+    }
+    long startNanos = environment.getNanoTime();
+    int sizeBytes = files.getPagedFile(file).computeChunkBytes(filePosition, stepBytes);
+    isReading = true;
+    files.verifyRange(file, filePosition, sizeBytes, () -> finishRead(startNanos, sizeBytes));
+    filePosition += sizeBytes;
+    return true;
   }
 
   private void finishScan() {
@@ -138,15 +173,18 @@ final class LogScrubber {
         directory -> reader.findDamagedEntries(directory, locations),
         damagedLocations -> {
           damagedLocations.forEach(log::handleDamage);
-          isReading = false;
-          long sizeBytes = locations.stream().mapToLong(EntryLocation::getEntrySize).sum();
-          scrubbedBytes.add(sizeBytes);
-          long readNanos = environment.getNanoTime() - startNanos;
-          scheduleStep(
-              Math.max(
-                  SECONDS.toNanos(sizeBytes) / getBytesPerSecond() - readNanos,
-                  Math.min(DELAY_FACTOR * readNanos, Timing.REFRESH_INTERVAL_NANOS)));
+          finishRead(startNanos, locations.stream().mapToLong(EntryLocation::getEntrySize).sum());
         });
+  }
+
+  private void finishRead(long startNanos, long sizeBytes) {
+    isReading = false;
+    scrubbedBytes.add(sizeBytes);
+    long readNanos = environment.getNanoTime() - startNanos;
+    scheduleStep(
+        Math.max(
+            SECONDS.toNanos(sizeBytes) / getBytesPerSecond() - readNanos,
+            Math.min(DELAY_FACTOR * readNanos, Timing.REFRESH_INTERVAL_NANOS)));
   }
 
   private long getBytesPerSecond() {
@@ -155,6 +193,8 @@ final class LogScrubber {
     }
     return Math.max(
         settings.scrubBytesPerSecond(),
-        Math.min(log.getStoredBytes() / MAX_SCAN_SECONDS, settings.repairBytesPerSecond()));
+        Math.min(
+            (log.getStoredBytes() + log.getFiles().getUsedBytes()) / MAX_SCAN_SECONDS,
+            settings.repairBytesPerSecond()));
   }
 }

@@ -1,7 +1,6 @@
 package io.sealstore.log.storage;
 
 import static io.sealstore.log.Invariants.checkInvariant;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
@@ -10,7 +9,6 @@ import io.sealstore.log.client.EntryFetcher.Query;
 import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.LogRecord;
 import io.sealstore.protocol.log.Entries;
-import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.util.ArrayList;
@@ -26,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RepairQueue {
   private static final int MAX_BATCH_COUNT = 2;
-  private static final int APPEND_RATE_FACTOR = 2;
 
   private final class Batch implements EntryFetcher.Listener {
     final Query query;
@@ -71,14 +68,11 @@ final class RepairQueue {
   private final StorageSettings settings;
   private final LocalLog log;
   private final EntryFetcher fetcher;
-  private final LongSupplier appendedBytes;
+  private final CopyBudget budget;
   private final List<Batch> batches = new ArrayList<>();
   private final Counter repairedCount;
   private final Counter repairedBytes;
   private int undurableReplyCount;
-  private long budgetBytes;
-  private long lastRefillNanos;
-  private long lastAppendedBytes;
 
   RepairQueue(
       NodeContext context, StorageSettings settings, LocalLog log, LongSupplier appendedBytes) {
@@ -86,7 +80,7 @@ final class RepairQueue {
     this.settings = settings;
     this.log = log;
     this.fetcher = new EntryFetcher(context);
-    this.appendedBytes = appendedBytes;
+    this.budget = new CopyBudget(environment, settings, appendedBytes);
     this.repairedCount =
         environment.getMetrics().getCounter("storage_repaired_entries", "Entries from other nodes");
     this.repairedBytes =
@@ -107,17 +101,8 @@ final class RepairQueue {
     batches.clear();
   }
 
-  /** Adds the budget for the time and the appends since the last call, within a bound on bursts. */
   void refillBudget() {
-    long nowNanos = environment.getNanoTime();
-    long elapsedNanos =
-        Math.min(nowNanos - lastRefillNanos, DetectionTiming.HEARTBEAT_INTERVAL_NANOS);
-    long earnedBytes =
-        Math.ceilDiv(settings.repairBytesPerSecond() * elapsedNanos, SECONDS.toNanos(1))
-            + APPEND_RATE_FACTOR * (appendedBytes.getAsLong() - lastAppendedBytes);
-    budgetBytes = Math.min(budgetBytes, 0) + earnedBytes;
-    lastRefillNanos = nowNanos;
-    lastAppendedBytes = appendedBytes.getAsLong();
+    budget.refill();
   }
 
   /** Removes finished batches and continues the others as far as the throttle allows. */
@@ -144,7 +129,7 @@ final class RepairQueue {
   }
 
   private boolean isThrottled() {
-    return budgetBytes <= 0
+    return budget.isExhausted()
         || undurableReplyCount > 0
         || log.getBacklogBytes() > settings.maxBacklogBytes() / 8
         || !log.hasSpace(0, /* mayUseReserve= */ false);
@@ -152,7 +137,7 @@ final class RepairQueue {
 
   private void storeEntry(long epoch, FetchedEntry fetched) {
     int size = fetched.entry().length;
-    budgetBytes -= size;
+    budget.consume(size);
     if (log.needsEntry(epoch, fetched.offset()) && log.hasSpace(size, /* mayUseReserve= */ false)) {
       repairedCount.increment();
       repairedBytes.add(size);

@@ -4,8 +4,13 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.MonitoredDisk;
+import io.sealstore.log.storage.file.LocalFiles;
 import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -45,10 +50,20 @@ public final class StorageNode {
           var cache = new EntryCache(settings.cacheBytes());
           var writes = new WriteHandler(context, settings, log, cache, publisher, isDecodable);
           new SealHandler(context.environment(), settings, log, releases);
-          new TrimHandler(context, log, releases);
           var scrubber = new LogScrubber(context, disk, settings, log);
+          var list = new FileList();
+          FileRepairer fileRepairer =
+              startFileService(context, settings, log, list, scrubber, writes::getReceivedBytes);
+          new TrimHandler(context, log, releases, list, fileRepairer);
           var repairer =
-              new LogRepairer(context, settings, log, releases, scrubber, writes::getReceivedBytes);
+              new LogRepairer(
+                  context,
+                  settings,
+                  log,
+                  releases,
+                  scrubber,
+                  fileRepairer,
+                  writes::getReceivedBytes);
           new ReadHandler(
               context.environment(),
               disk,
@@ -66,6 +81,32 @@ public final class StorageNode {
               .scheduleRepeatedly(
                   Timing.SETTLING_TIME_NANOS, () -> probeSlowSpare(context, disk, log));
         });
+  }
+
+  /** Uploads and repair have a downloader each, so that neither waits for the other. */
+  private static FileRepairer startFileService(
+      NodeContext context,
+      StorageSettings settings,
+      LocalLog log,
+      FileList list,
+      LogScrubber scrubber,
+      LongSupplier appendedBytes) {
+    Environment environment = context.environment();
+    Function<Counter, FileDownloader> createDownloader =
+        counter -> new FileDownloader(environment, settings, log, list, appendedBytes, counter);
+    Counter uploadedBytes =
+        environment
+            .getMetrics()
+            .getCounter("storage_uploaded_file_bytes", "Bytes of files from readers");
+    Counter repairedBytes =
+        environment
+            .getMetrics()
+            .getCounter("storage_repaired_file_bytes", "Bytes of files from other storage nodes");
+    LocalFiles files = log.getFiles();
+    new FileReadHandler(context, settings, files, list, scrubber);
+    new FileCleaner(context, files, list);
+    new UploadHandler(context, files, list, scrubber, createDownloader.apply(uploadedBytes));
+    return new FileRepairer(context, files, list, createDownloader.apply(repairedBytes));
   }
 
   /** Only completed writes show that a disk has recovered, and a spare receives no entries. */

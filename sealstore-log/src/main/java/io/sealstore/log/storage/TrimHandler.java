@@ -5,6 +5,7 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.message.LogMessage.Trim;
@@ -15,9 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps the trim offset and the anchor (rule 11). A node that missed a {@link Trim} copies both
- * from another storage node. It never adopts a bare trim offset, because the anchor would then be
- * lost as nodes are replaced, and no reader could restore.
+ * Keeps the trim offset, the anchor (rule 11) and the list of live files. A node that missed a
+ * {@link Trim} copies them from another storage node. It never adopts a bare trim offset, because
+ * the anchor would then be lost as nodes are replaced, and no reader could restore.
  */
 final class TrimHandler {
   /** A node that knows of no later trim asks only on every such tick. */
@@ -28,32 +29,66 @@ final class TrimHandler {
   private final LocalLog log;
   private final ReleaseTracker releases;
 
+  private final FileList list;
+  private final FileRepairer repairer;
   private long tickCount;
 
-  TrimHandler(NodeContext context, LocalLog log, ReleaseTracker releases) {
+  TrimHandler(
+      NodeContext context,
+      LocalLog log,
+      ReleaseTracker releases,
+      FileList list,
+      FileRepairer repairer) {
     this.context = context;
     this.environment = context.environment();
     this.log = log;
     this.releases = releases;
+    this.list = list;
+    this.repairer = repairer;
 
-    environment.addMessageHandler(
-        Trim.class,
-        (_, trim) -> log.trimBelow(trim.trimOffset(), trim.anchorOffset(), trim.anchor()));
+    environment.addMessageHandler(Trim.class, (_, trim) -> handleTrim(trim));
     environment.addMessageHandler(
         Anchor.class,
-        (_, reply) -> log.trimBelow(reply.trimOffset(), reply.anchorOffset(), reply.anchor()));
+        (_, reply) ->
+            handleTrim(
+                new Trim(
+                    reply.trimOffset(),
+                    reply.anchorOffset(),
+                    reply.anchor(),
+                    reply.files(),
+                    reply.replayedOffset(),
+                    reply.deletionOffset())));
     environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);
     environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::pollAnotherNode);
   }
 
+  private void handleTrim(Trim trim) {
+    log.trimBelow(
+        trim.trimOffset(),
+        trim.anchorOffset(),
+        trim.anchor(),
+        () ->
+            list.updateList(
+                trim.anchorOffset(), trim.files(), trim.replayedOffset(), trim.deletionOffset()));
+  }
+
   private void handleAnchorRequest(Peer sender, AnchorRequest request) {
     StorageState state = log.getDurableState();
+    boolean hasList = list.getAnchorOffset() == state.anchorOffset();
     sender.send(
-        new Anchor(request.requestId(), state.trimOffset(), state.anchorOffset(), state.anchor()));
+        new Anchor(
+            request.requestId(),
+            state.trimOffset(),
+            state.anchorOffset(),
+            state.anchor(),
+            hasList ? list.getLiveFiles() : LiveFiles.NONE,
+            hasList ? list.getReplayedOffset() : 0,
+            list.getDeletionOffset()));
   }
 
   private void pollAnotherNode() {
-    boolean isBehind = releases.getTrimOffset() > log.getIndex().getTrimOffset();
+    boolean isBehind =
+        releases.getTrimOffset() > log.getIndex().getTrimOffset() || !repairer.hasCurrentList();
     if ((isBehind || ++tickCount % IDLE_TICK_COUNT == 0)
         && context.layouts().getLayout().isBootstrapped()) {
       List<String> nodeIds = new ArrayList<>(context.getTopology().getNodeIds(Role.STORAGE));

@@ -49,6 +49,7 @@ public sealed interface FileMessage extends Message {
    * The files on the disk of {@code replica}, whose newest layout is that of {@code epoch}.
    *
    * @param availableBytes its capacity, less its live files and uploads
+   * @param isVerified whether it has written or read all of its files, with no damage since
    * @param files the complete files without known damage
    * @param obsoleteFiles all files, damaged and partial ones too, that await their deletion
    */
@@ -59,6 +60,7 @@ public sealed interface FileMessage extends Message {
       Member replica,
       long anchorOffset,
       long availableBytes,
+      boolean isVerified,
       List<StoredFile> files,
       List<StoredFile> obsoleteFiles)
       implements FileMessage {}

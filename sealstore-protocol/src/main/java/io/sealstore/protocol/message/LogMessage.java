@@ -146,7 +146,10 @@ public sealed interface LogMessage extends Message {
   @WireId(87)
   record AnchorRequest(long requestId) implements LogMessage {}
 
-  /** {@code anchorOffset} is 0 if the node has no anchor. */
+  /**
+   * {@code anchorOffset} is 0 if the node has no anchor. It keeps {@code files} only in memory, and
+   * {@code replayedOffset} is 0 while it does not know them.
+   */
   @WireId(88)
   record Anchor(
       long requestId,
@@ -157,9 +160,9 @@ public sealed interface LogMessage extends Message {
       long replayedOffset,
       long deletionOffset)
       implements LogMessage {
-    /** Creates the reply of a log without files. */
+    /** Creates the reply of a node that does not know the files. */
     public Anchor(long requestId, long trimOffset, long anchorOffset, byte[] anchor) {
-      this(requestId, trimOffset, anchorOffset, anchor, LiveFiles.NONE, anchorOffset, 0);
+      this(requestId, trimOffset, anchorOffset, anchor, LiveFiles.NONE, 0, 0);
     }
   }
 

@@ -34,7 +34,7 @@ final class FilePool {
   /**
    * The sizes between which {@link #resize} keeps the sum of the log files and the pool.
    *
-   * @param logBytes the size of the log files
+   * @param logBytes the size of the log files and the stored files
    * @param fileBytes the size of a new file
    * @param keepsTrimmedFiles if false, they are replaced by blank ones, which erases their entries
    */
@@ -101,6 +101,20 @@ final class FilePool {
         (blankName.isPresent() && tryRenameFile(directory, blankName.get(), targetName))
             || tryAllocateFile(directory, targetName, sizeBytes);
     return isAllocated ? Source.BLANK : Source.NONE;
+  }
+
+  /**
+   * Allocates a stored file. Within a configured capacity, its space leaves the pool.
+   *
+   * @param ownedBytes the size of the log files and the other stored files
+   */
+  boolean tryAllocateStoredFile(Directory directory, String name, long sizeBytes, long ownedBytes)
+      throws IOException {
+    listFiles(directory);
+    if (settings.hasCapacity()) {
+      releaseSpace(directory, ownedBytes + getPoolBytes() + sizeBytes - settings.capacityBytes());
+    }
+    return tryAllocateFile(directory, name, sizeBytes);
   }
 
   /** Takes one step toward {@code target}. */
@@ -177,12 +191,16 @@ final class FilePool {
     if (getPoolBytes() < sizeBytes) {
       return false;
     }
-    for (long freedBytes = 0; freedBytes < sizeBytes; ) {
+    releaseSpace(directory, sizeBytes);
+    return ReserveFiles.tryAllocateFile(directory, name, sizeBytes);
+  }
+
+  private void releaseSpace(Directory directory, long sizeBytes) throws IOException {
+    for (long freedBytes = 0; freedBytes < sizeBytes && !sizesByName.isEmpty(); ) {
       Map.Entry<String, Long> file = Objects.requireNonNull(sizesByName.pollLastEntry());
       directory.deleteFile(file.getKey());
       freedBytes += file.getValue();
     }
-    return ReserveFiles.tryAllocateFile(directory, name, sizeBytes);
   }
 
   private void listFiles(Directory directory) throws IOException {

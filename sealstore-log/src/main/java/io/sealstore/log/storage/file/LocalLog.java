@@ -21,6 +21,7 @@ public final class LocalLog {
   private final StateStore state;
   private final FileCatalog catalog;
   private final SpaceMonitor space;
+  private final LocalFiles files;
   private final LogWriter writer;
   private final ProgressStore progress;
   private final ReadRetry readRetry;
@@ -34,6 +35,7 @@ public final class LocalLog {
       StateStore state,
       FileCatalog catalog,
       SpaceMonitor space,
+      FileSpace fileSpace,
       ProgressStore progress,
       LogWriter writer) {
     this.context = context;
@@ -46,6 +48,7 @@ public final class LocalLog {
     this.writer = writer;
     this.damageHandler = new DamageHandler(context, disk, index, readRetry);
     Metrics metrics = context.environment().getMetrics();
+    this.files = new LocalFiles(metrics, disk, settings, fileSpace, space, loaded.storedFiles());
     metrics.setGauge(
         "storage_log_bytes", "Size of the records in untrimmed log files", this::getStoredBytes);
     metrics.setGauge("storage_backlog_bytes", "Bytes that await an fsync", space::getBacklogBytes);
@@ -90,7 +93,12 @@ public final class LocalLog {
             disk, DiskOwner.of(context), context.environment()::getLogId, loaded.state());
     var pool = new FilePool(settings);
     var catalog = new FileCatalog(context, disk, state, pool);
-    var space = new SpaceMonitor(context, disk, settings, catalog, pool);
+    long storedFileBytes =
+        loaded.storedFiles().stream()
+            .mapToLong(file -> new PagedFile(file, settings.blockBytes()).getDiskBytes())
+            .sum();
+    var fileSpace = new FileSpace(disk, pool, catalog, storedFileBytes);
+    var space = new SpaceMonitor(context, disk, settings, catalog, fileSpace, pool);
     var allocator =
         new FileAllocator(
             context, disk, settings, state, catalog, space, pool, loaded.nextFileNumber());
@@ -109,13 +117,18 @@ public final class LocalLog {
                   space);
           onOpen.accept(
               new LocalLog(
-                  context, disk, settings, loaded, state, catalog, space, progress, writer));
+                  context, disk, settings, loaded, state, catalog, space, fileSpace, progress,
+                  writer));
         };
     space.start(() -> allocator.start(startWriter));
   }
 
   public EntryIndex getIndex() {
     return index;
+  }
+
+  public LocalFiles getFiles() {
+    return files;
   }
 
   public StorageState getDurableState() {
@@ -219,11 +232,21 @@ public final class LocalLog {
         });
   }
 
-  /** Keeps the highest trim offset and anchor. Nothing is discarded before they are durable. */
-  public void trimBelow(long trimOffset, long anchorOffset, byte[] anchor) {
+  /**
+   * Keeps the highest trim offset and anchor. Nothing is discarded before they are durable. {@code
+   * onDurable} is dropped if an earlier call is still storing the anchor.
+   */
+  public void trimBelow(long trimOffset, long anchorOffset, byte[] anchor, Runnable onDurable) {
     StorageState latest = state.getLatestState();
     if (trimOffset > latest.trimOffset() || anchorOffset > latest.anchorOffset()) {
-      state.updateState(old -> old.withTrim(trimOffset, anchorOffset, anchor), this::applyTrim);
+      state.updateState(
+          old -> old.withTrim(trimOffset, anchorOffset, anchor),
+          () -> {
+            applyTrim();
+            onDurable.run();
+          });
+    } else if (anchorOffset <= state.getDurableState().anchorOffset()) {
+      onDurable.run();
     }
   }
 

@@ -8,6 +8,7 @@ import io.sealstore.log.storage.file.FileScan.TailPolicy;
 import io.sealstore.log.storage.file.ProgressFile.Progress;
 import io.sealstore.log.storage.file.StorageState.FileList;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class LogLoader {
       StorageState state,
       EntryIndex index,
       List<FileDamage> damagedFiles,
+      List<StoredFile> storedFiles,
       long nextFileNumber,
       int scannedFileCount,
       int lostFileCount) {}
@@ -127,7 +129,13 @@ final class LogLoader {
       directory.deleteFile(file.getIndexName());
     }
     return new Result(
-        state, index, damagedFiles, highestFileNumber + 1, scans.size(), lostFileCount);
+        state,
+        index,
+        damagedFiles,
+        LocalFiles.loadFiles(directory),
+        highestFileNumber + 1,
+        scans.size(),
+        lostFileCount);
   }
 
   /**

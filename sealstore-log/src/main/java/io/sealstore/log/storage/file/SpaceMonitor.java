@@ -39,10 +39,11 @@ final class SpaceMonitor {
   private final Disk disk;
   private final FileSettings settings;
   private final FileCatalog catalog;
+  private final FileSpace files;
   private final FilePool pool;
   private final CheckpointReserve reserve;
 
-  /** The log files, the pool, and what the pool can still allocate. */
+  /** The log files, the stored files, the pool, and what the pool can still allocate. */
   private long totalBytes;
 
   /** Until then, the node leaves its surplus to the other nodes of its file system. */
@@ -54,11 +55,17 @@ final class SpaceMonitor {
   private long lastFullNanos;
 
   SpaceMonitor(
-      NodeContext context, Disk disk, FileSettings settings, FileCatalog catalog, FilePool pool) {
+      NodeContext context,
+      Disk disk,
+      FileSettings settings,
+      FileCatalog catalog,
+      FileSpace files,
+      FilePool pool) {
     this.context = context;
     this.disk = disk;
     this.settings = settings;
     this.catalog = catalog;
+    this.files = files;
     this.pool = pool;
     this.reserve = new CheckpointReserve(context, disk);
     Metrics metrics = context.environment().getMetrics();
@@ -78,7 +85,11 @@ final class SpaceMonitor {
     return context.health().isDiskFull;
   }
 
-  boolean hasSpace(int sizeBytes, boolean mayUseReserve) {
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  boolean hasSpace(long sizeBytes, boolean mayUseReserve) {
     return (mayUseReserve || !isDiskFull())
         && getFreeBytes() - sizeBytes >= settings.minFreeBytes();
   }
@@ -134,9 +145,9 @@ final class SpaceMonitor {
 
   /** Without a configured size, a replica allocates its reserve, and keeps what it has used. */
   private FilePool.Target createTarget() {
-    long logBytes = catalog.getFileBytes();
+    long logBytes = catalog.getFileBytes() + files.getAllocatedBytes();
     boolean keepsTrimmedFiles = catalog.isFillingFiles();
-    if (catalog.hasPendingTransfer()) {
+    if (catalog.hasPendingTransfer() || files.hasPendingTransfer()) {
       // That file would count twice, or not at all, so this step only measures.
       return new FilePool.Target(logBytes, 0, Long.MAX_VALUE, getMaxFileBytes(), keepsTrimmedFiles);
     }
@@ -146,16 +157,16 @@ final class SpaceMonitor {
           logBytes, sizeBytes, sizeBytes, getMaxFileBytes(), keepsTrimmedFiles);
     }
     long usedBytes = getUsedBytes();
-    long checkpointBytes = isSpare() ? 0 : reserve.getCheckpointBytes();
+    long reserveBytes = isSpare() ? 0 : computeReserveBytes(DELETE_RESERVE_FACTOR);
     // The margin finds a quota before the disk is full, but would unbalance nodes that share space.
     long minBytes =
         (settings.shareCount() > 1 ? 2 : 3) * settings.minFreeBytes()
             + usedBytes
-            + (long)
-                Math.max(DELETE_RESERVE_FACTOR * checkpointBytes, MIN_RESERVE_SHARE * usedBytes);
+            + files.getAllocatedBytes()
+            + Math.max(reserveBytes, (long) (MIN_RESERVE_SHARE * usedBytes));
     long fileBytes = Math.min(computeFileBytes(minBytes), getMaxFileBytes());
 
-    long maxBytes = keepsTrimmedFiles ? Long.MAX_VALUE : 2 * minBytes;
+    long maxBytes = keepsTrimmedFiles ? Long.MAX_VALUE : 2 * minBytes - files.getAllocatedBytes();
     if (context.environment().getNanoTime() < contentionEndNanos) {
       maxBytes = minBytes + Math.max(settings.minFileBytes(), fileBytes / 4);
     }
@@ -170,7 +181,11 @@ final class SpaceMonitor {
   }
 
   private void handleSpace(FilePool.Space space) {
-    totalBytes = catalog.getFileBytes() + space.poolBytes() + space.unallocatedBytes();
+    totalBytes =
+        catalog.getFileBytes()
+            + files.getAllocatedBytes()
+            + space.poolBytes()
+            + space.unallocatedBytes();
     if (settings.hasCapacity()) {
       totalBytes = Math.min(totalBytes, settings.capacityBytes());
     }
@@ -189,15 +204,14 @@ final class SpaceMonitor {
       context.health().isDiskFull = false;
     }
     checkFullness();
-    long checkpointBytes = reserve.getCheckpointBytes();
     double reservedBytes =
-        1.5 * settings.minFreeBytes() + CHECKPOINT_RESERVE_FACTOR * checkpointBytes;
+        1.5 * settings.minFreeBytes() + computeReserveBytes(CHECKPOINT_RESERVE_FACTOR);
     context.health().disk =
         new DiskSpace(
             getUsedBytes(),
             capacityBytes,
             ENTRY_FRAMING_BYTES + settings.blockBytes(),
-            /* fitsCheckpoint= */ checkpointBytes < capacityBytes,
+            /* fitsCheckpoint= */ capacityBytes > 0,
             /* acceptsDeletes= */ getFreeBytes() >= reservedBytes,
             /* acceptsCopies= */ hasSpaceForRecovery(settings.minFreeBytes() / 4));
     if (getFreeBytes() >= settings.minFreeBytes()) {
@@ -226,10 +240,16 @@ final class SpaceMonitor {
 
   /** Leaves room for deletes, and for the checkpoints that the next trim may need. */
   private long getCapacityBytes() {
-    double sizeBytes = totalBytes - 2.0 * settings.minFreeBytes();
-    double reserveBytes = DELETE_RESERVE_FACTOR * reserve.getCheckpointBytes();
+    double sizeBytes = totalBytes - files.getUsedBytes() - 2.0 * settings.minFreeBytes();
+    double maxLogBytes = (sizeBytes + files.getUploadBytes()) / (1 + MIN_RESERVE_SHARE);
     return (long)
-        Math.max(0, Math.min(sizeBytes - reserveBytes, sizeBytes / (1 + MIN_RESERVE_SHARE)));
+        Math.max(0, Math.min(sizeBytes - computeReserveBytes(DELETE_RESERVE_FACTOR), maxLogBytes));
+  }
+
+  /** The files that a checkpoint has uploaded count toward its reserve, up to its expected size. */
+  private long computeReserveBytes(double factor) {
+    long checkpointBytes = reserve.getCheckpointBytes();
+    return (long) (factor * checkpointBytes) - Math.min(checkpointBytes, files.getUploadBytes());
   }
 
   private long computeFileBytes(long capacityBytes) {
@@ -245,6 +265,6 @@ final class SpaceMonitor {
   }
 
   private long getFreeBytes() {
-    return totalBytes - getUsedBytes();
+    return totalBytes - files.getUsedBytes() - getUsedBytes();
   }
 }

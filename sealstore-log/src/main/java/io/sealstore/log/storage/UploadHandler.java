@@ -1,0 +1,141 @@
+package io.sealstore.log.storage;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.storage.file.LocalFiles;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.StoredFile;
+import io.sealstore.protocol.message.FileMessage.FileData;
+import io.sealstore.protocol.message.FileMessage.FileStored;
+import io.sealstore.protocol.message.FileMessage.ReadUpload;
+import io.sealstore.protocol.message.FileMessage.StoreFile;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Copies the files that a writer offers, and confirms each when it is durable (rule 17). */
+final class UploadHandler {
+  private record Offer(Peer sender, long receiveNanos) {}
+
+  private record PendingRead(
+      Peer sender, ReadUpload request, long sendNanos, Consumer<byte[]> onBytes) {}
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final LocalFiles files;
+  private final FileList list;
+  private final LogScrubber scrubber;
+  private final FileDownloader downloader;
+
+  /** The files that wait for the downloader, oldest first. */
+  private final Map<StoredFile, Offer> offers = new LinkedHashMap<>();
+
+  private final Map<Long, PendingRead> reads = new LinkedHashMap<>();
+
+  UploadHandler(
+      NodeContext context,
+      LocalFiles files,
+      FileList list,
+      LogScrubber scrubber,
+      FileDownloader downloader) {
+    this.context = context;
+    this.environment = context.environment();
+    this.files = files;
+    this.list = list;
+    this.scrubber = scrubber;
+    this.downloader = downloader;
+    environment.addMessageHandler(
+        StoreFile.class, (sender, store) -> handleOffer(sender, store.file()));
+    environment.addMessageHandler(FileData.class, (_, data) -> handleData(data));
+    environment.addDisconnectHandler(this::handleDisconnect);
+    environment.scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS / 2, this::checkTimeouts);
+  }
+
+  private void handleOffer(Peer sender, StoredFile file) {
+    if (file.sizeBytes() <= 0 || file.uploadOffset() < 0 || !isAcceptable(file)) {
+      return;
+    }
+    if (hasVerifiedCopy(file)) {
+      confirmFile(sender, file);
+    } else if (downloader.canStart(file)) {
+      offers.remove(file);
+      startDownload(sender, file);
+    } else if (!files.isBusy(file)) {
+      offers.put(file, new Offer(sender, environment.getNanoTime()));
+    }
+  }
+
+  private boolean isAcceptable(StoredFile file) {
+    Layout layout = context.layouts().getLayout();
+    return file.stripeIndex() >= 0
+        && layout.findStripeIndex(environment.getSelf()) == file.stripeIndex()
+        && !list.isObsolete(file);
+  }
+
+  private boolean hasVerifiedCopy(StoredFile file) {
+    return files.hasIntactCopy(file) && (!files.isInherited(file) || scrubber.isVerified());
+  }
+
+  private void confirmFile(Peer sender, StoredFile file) {
+    sender.send(new FileStored(context.layouts().getLayout().epoch(), environment.getSelf(), file));
+  }
+
+  private void startDownload(Peer sender, StoredFile file) {
+    downloader.startDownload(
+        file,
+        (position, sizeBytes, onBytes) -> {
+          var request = new ReadUpload(environment.createRequestId(), file, position, sizeBytes);
+          reads.put(
+              request.requestId(),
+              new PendingRead(sender, request, environment.getNanoTime(), onBytes));
+          sender.send(request);
+        },
+        isDurable -> {
+          if (isDurable) {
+            confirmFile(sender, file);
+          }
+          startNextDownload();
+        });
+  }
+
+  private void startNextDownload() {
+    offers.keySet().removeIf(file -> !isAcceptable(file) || hasVerifiedCopy(file));
+    offers.entrySet().stream()
+        .filter(offer -> downloader.canStart(offer.getKey()))
+        .findFirst()
+        .ifPresent(offer -> handleOffer(offer.getValue().sender(), offer.getKey()));
+  }
+
+  private void handleData(FileData data) {
+    PendingRead read = reads.remove(data.requestId());
+    if (read != null) {
+      read.onBytes().accept(data.bytes());
+    }
+  }
+
+  private void handleDisconnect(Peer peer) {
+    offers.values().removeIf(offer -> offer.sender().equals(peer));
+    failReads(read -> read.sender().equals(peer));
+  }
+
+  /** A paused writer must not keep its successor waiting for the downloader. */
+  private void checkTimeouts() {
+    long limitNanos = environment.getNanoTime() - Timing.LOSS_TIMEOUT_NANOS;
+    offers.values().removeIf(offer -> offer.receiveNanos() < limitNanos);
+    failReads(read ->
+        environment.getNanoTime() - read.sendNanos()
+            >= (offers.values().stream().anyMatch(offer -> !offer.sender().equals(read.sender()))
+                ? Timing.LOSS_TIMEOUT_NANOS
+                : Timing.SETTLING_TIME_NANOS));
+  }
+
+  private void failReads(Predicate<PendingRead> hasFailed) {
+    List<PendingRead> failedReads = reads.values().stream().filter(hasFailed).toList();
+    failedReads.forEach(read -> reads.remove(read.request().requestId()));
+    failedReads.forEach(read -> read.onBytes().accept(new byte[0]));
+  }
+}
