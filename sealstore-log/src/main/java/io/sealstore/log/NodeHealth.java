@@ -55,10 +55,10 @@ public final class NodeHealth {
   /** Storage: the node holds every untrimmed entry of its stripe below this offset. */
   public long durableEndOffset;
 
-  /** Storage: the number of stored files that the node lacks as a member of its stripe. */
-  public int missingFileCount;
+  /** Storage: whether the node lacks files, and has not yet held all of its stripe. */
+  public boolean isCopyingFiles;
 
-  /** Storage: how many of those it has failed to copy. */
+  /** Storage: the stored files that the node lacks and has failed to copy. */
   public int unrepairableFileCount;
 
   /** Storage: whether the node refuses writes for lack of disk space. */
@@ -151,6 +151,7 @@ public final class NodeHealth {
             repairedEpoch,
             missingOffset,
             durableEndOffset,
+            unrepairableFileCount,
             isDiskFull,
             isStorageDiskSlow.getAsBoolean(),
             disk,

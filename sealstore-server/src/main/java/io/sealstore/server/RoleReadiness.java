@@ -51,7 +51,9 @@ final class RoleReadiness {
   private static boolean isStorageReady(Layout layout, Member self, NodeHealth health) {
     boolean isSpare = layout.stripes().stream().noneMatch(group -> group.hasNode(self.nodeId()));
     boolean isComplete =
-        health.missingOffset == 0 && health.missedWatermark <= health.durableEndOffset;
+        health.missingOffset == 0
+            && !health.isCopyingFiles
+            && health.missedWatermark <= health.durableEndOffset;
     return health.isStorageReady
         && !health.isDiskFull
         && !health.isDiskStalled()

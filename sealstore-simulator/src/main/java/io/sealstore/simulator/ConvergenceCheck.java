@@ -26,6 +26,7 @@ public final class ConvergenceCheck {
   public void waitUntilConverged() {
     cluster.pollUntil("every group is fully replicated", cluster::isFullyReplicated);
     cluster.pollUntil("every replica holds every untrimmed entry", this::hasAllCopies);
+    cluster.pollUntil("every replica holds every live file", cluster.getFileOracle()::hasAllCopies);
     cluster.pollUntil("every reader has applied the whole log", this::hasCurrentReaders);
     cluster.pollUntil(
         "the status shows no problem",

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
@@ -27,6 +28,8 @@ public final class Operator {
     this.environment = host.startProcess(simulation::reportFailure).getEnvironment();
     environment.addMessageHandler(
         StoredEntries.class, (_, reply) -> replies.put(reply.requestId(), reply));
+    environment.addMessageHandler(
+        FileData.class, (_, reply) -> replies.put(reply.requestId(), reply));
     for (Class<?> type : MessageCodec.getMessageTypes()) {
       if (AdminMessage.class.isAssignableFrom(type)) {
         environment.addMessageHandler(

@@ -22,6 +22,8 @@ public final class RandomRun {
   private static final double LASTING_FAULT_RATE = 0.3;
   private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
 
+  private static final long FILE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
   private RandomRun() {}
 
   /**
@@ -88,6 +90,9 @@ public final class RandomRun {
     Simulation simulation = cluster.getSimulation();
     var workload = Workload.startWorkload(cluster);
     var injector = FaultInjector.startFaults(cluster, exceedsTolerance);
+    if (!exceedsTolerance) {
+      checkFilesRepeatedly(cluster);
+    }
     cluster.runFor(Duration.ofMillis(simulation.drawLogUniform(1500, 12_000)));
     injector.stopFaults();
     if (exceedsTolerance && waitForHealingOrRefusal(cluster)) {
@@ -107,6 +112,13 @@ public final class RandomRun {
     if (!exceedsTolerance && cluster.getLayout().tolerance() > 0) {
       mountFormerDisk(cluster, simulation.drawElement(cluster.getNodes(Role.STORAGE)));
     }
+  }
+
+  private static void checkFilesRepeatedly(SimulatedCluster cluster) {
+    cluster.getFileOracle().checkCopies();
+    cluster
+        .getSimulation()
+        .schedule(FILE_CHECK_INTERVAL_NANOS, () -> checkFilesRepeatedly(cluster));
   }
 
   /** Among the other faults, the cluster is too rarely fully replicated for this one. */

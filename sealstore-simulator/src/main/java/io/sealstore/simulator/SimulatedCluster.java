@@ -63,6 +63,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final Operator operator;
   private ClusterSpec spec;
   private Oracles oracles;
+  private FileOracle fileOracle = new FileOracle(this);
   private @Nullable Long formerLogId;
   private int clientCount;
 
@@ -110,6 +111,7 @@ public final class SimulatedCluster implements AutoCloseable {
       node.abandonLog(logId, /* isPaused= */ pausedNodes.contains(node));
     }
     oracles = Oracles.create(simulation, spec);
+    fileOracle = new FileOracle(this);
   }
 
   /** Returns the id of the {@linkplain #abandonLog abandoned} log, if there is one. */
@@ -155,6 +157,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public LogOracle getLogOracle() {
     return oracles.log();
+  }
+
+  public FileOracle getFileOracle() {
+    return fileOracle;
   }
 
   public VerdictOracle getVerdictOracle() {
@@ -295,6 +301,7 @@ public final class SimulatedCluster implements AutoCloseable {
     }
     oracles.log().observeMessage(sent.message());
     oracles.replies().observeMessage(sent.message());
+    fileOracle.observeSend(sent);
     if (sent.message() instanceof Confirm confirm) {
       long errorMillis = network.getHost(sent.senderId()).getWallClockError().toMillis();
       oracles

@@ -44,7 +44,10 @@ public final class SimulatedNode {
   private SimulatedDirectory directory;
   private @Nullable FormerLog formerLog;
   private VersionRange versions = VersionRange.SUPPORTED;
-  private boolean hasForeignDirectory;
+
+  /** The node's own disk while another one is mounted. */
+  private @Nullable SimulatedDirectory unmountedDirectory;
+
   private boolean hasHadMemoryLimit;
   private @Nullable Class<? extends Throwable> expectedFailureType;
   private LongSupplier diskDelayNanos;
@@ -250,22 +253,27 @@ public final class SimulatedNode {
   public void replaceDirectory(SimulatedDirectory replacement) {
     kill();
     directory = replacement;
-    hasForeignDirectory = false;
+    unmountedDirectory = null;
   }
 
   /** Like {@link #replaceDirectory}, with another node's disk. Each start must refuse it. */
   public void mountForeignDirectory(SimulatedDirectory replacement) {
+    SimulatedDirectory ownDirectory = getOwnDirectory();
     replaceDirectory(replacement);
-    hasForeignDirectory = true;
+    unmountedDirectory = ownDirectory;
   }
 
   public boolean hasForeignDirectory() {
-    return hasForeignDirectory;
+    return unmountedDirectory != null;
+  }
+
+  SimulatedDirectory getOwnDirectory() {
+    return unmountedDirectory == null ? directory : unmountedDirectory;
   }
 
   private void endIncarnation() {
     Health health = getHealth();
-    if (hasForeignDirectory
+    if (hasForeignDirectory()
         && (health.storage().isStorageReady() || health.layout().storedEpoch() >= 0)) {
       simulation.reportFailure(
           Property.FOREIGN_DISK_REFUSAL.createViolation("node=" + getId() + " has opened it"));
@@ -281,7 +289,7 @@ public final class SimulatedNode {
   /** Like the server, restarts after an exception unless the disk is incompatible. */
   private void handleFailure(Throwable failure) {
     simulation.writeTrace("exception " + getId() + " " + failure);
-    if (failure instanceof IncompatibleDiskException && hasForeignDirectory) {
+    if (failure instanceof IncompatibleDiskException && hasForeignDirectory()) {
       simulation.countPath("node_refused_foreign_disks", 1);
       kill();
     } else if (failure instanceof IncompatibleDiskException && hasFormerLog()) {

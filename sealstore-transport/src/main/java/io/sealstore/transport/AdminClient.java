@@ -9,6 +9,9 @@ import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.FileMessage.FileData;
+import io.sealstore.protocol.message.FileMessage.Inventory;
+import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
@@ -31,7 +34,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends {@link AdminMessage} requests, and reads of stored entries, to single nodes. Thread-safe.
+ * Sends {@link AdminMessage} requests, and reads of stored entries and files, to single nodes.
+ * Thread-safe.
  */
 public final class AdminClient implements AutoCloseable {
   private record Call(String nodeId, Peer peer, CompletableFuture<Message> reply) {}
@@ -62,6 +66,12 @@ public final class AdminClient implements AutoCloseable {
     }
     environment.addMessageHandler(
         StoredEntries.class, (unused, reply) -> completeCall(reply.requestId(), reply));
+    environment.addMessageHandler(
+        Anchor.class, (unused, reply) -> completeCall(reply.requestId(), reply));
+    environment.addMessageHandler(
+        FileData.class, (unused, reply) -> completeCall(reply.requestId(), reply));
+    environment.addMessageHandler(
+        Inventory.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.setLogMismatchHandler((sender, senderLogId, reply) -> {
       lastLogId = senderLogId;

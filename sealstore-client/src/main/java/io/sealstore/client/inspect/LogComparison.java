@@ -2,8 +2,10 @@ package io.sealstore.client.inspect;
 
 import io.sealstore.client.inspect.LogVerification.NodeResult;
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.protocol.transaction.StateDigests;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -29,6 +32,8 @@ final class LogComparison {
   private final List<String> differences = new ArrayList<>();
   private long differenceCount;
   private long noOpCount;
+  private long fileCopyCount;
+  private long missingFileCopyCount;
   private long trimOffset;
 
   LogComparison(Layout layout, int storageNodeCount) {
@@ -108,6 +113,32 @@ final class LogComparison {
     }
   }
 
+  boolean hasAllCopies(StoredFile file, Set<String> holderIds) {
+    return holderIds.containsAll(listAnsweringMembers(file));
+  }
+
+  /** {@code hashesByNodeId} has no key for a node that lacks the file or did not answer. */
+  void compareFile(StoredFile file, Map<String, FileHash> hashesByNodeId) {
+    fileCopyCount += hashesByNodeId.size();
+    missingFileCopyCount +=
+        listAnsweringMembers(file).stream().filter(id -> !hashesByNodeId.containsKey(id)).count();
+    if (hashesByNodeId.isEmpty() && errors.isEmpty()) {
+      addDifference(file + " is a live file that no storage node has intact");
+    } else if (!hashesByNodeId.values().stream().allMatch(file.hash()::equals)) {
+      addDifference(file + " has copies with other contents: " + hashesByNodeId);
+    }
+  }
+
+  /** A stripe that was added after the layout was fetched has no known members. */
+  private List<String> listAnsweringMembers(StoredFile file) {
+    return file.stripeIndex() < layout.stripes().size()
+        ? layout
+            .stripes()
+            .get(file.stripeIndex())
+            .selectNodeIds(member -> !hasError(member.nodeId()))
+        : List.of();
+  }
+
   LogVerification createResult(long fromOffset, long toOffset) {
     var nodeIds = new TreeSet<String>();
     for (Map<String, ?> values : List.of(entryCounts, missingEntryCounts, digestCounts, errors)) {
@@ -130,6 +161,8 @@ final class LogComparison {
         toOffset,
         Math.max(fromOffset, trimOffset),
         noOpCount,
+        fileCopyCount,
+        missingFileCopyCount,
         differenceCount,
         List.copyOf(differences),
         nodes);

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param consistent whether there is no difference; a missing copy is not a difference
  * @param complete whether every node answered, and no trim removed an offset before its turn
  * @param trimOffset above {@code fromOffset} after such a trim: some offsets below it were skipped
- * @param differences the first few: two values for one offset, or an entry that no node has
+ * @param fileCopyCount the copies of stored files that were read
+ * @param missingFileCopyCount the copies that members lack or have found damaged
+ * @param differences the first few: two values for one offset or file, or one that no node has
  */
 public record LogVerification(
     boolean consistent,
@@ -18,6 +20,8 @@ public record LogVerification(
     long toOffset,
     long trimOffset,
     long noOpCount,
+    long fileCopyCount,
+    long missingFileCopyCount,
     long differenceCount,
     List<String> differences,
     List<NodeResult> nodes) {
@@ -49,6 +53,10 @@ public record LogVerification(
                     noOpCount,
                     nodes.stream().mapToLong(NodeResult::entryCount).sum(),
                     nodes.stream().mapToLong(NodeResult::digestCount).sum()));
+    text.append(", fileCopyCount=" + fileCopyCount);
+    if (missingFileCopyCount > 0) {
+      text.append("\nThe members lack missingFileCopyCount=" + missingFileCopyCount);
+    }
     if (trimOffset > fromOffset) {
       text.append(
           "\nINCOMPLETE: a trim removed offsets below trimOffset="

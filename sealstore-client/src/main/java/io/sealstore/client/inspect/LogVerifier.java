@@ -40,6 +40,7 @@ final class LogVerifier {
       offset = verifyPage(offset, (int) Math.min(PAGE_OFFSET_COUNT, range.endOffset() - offset));
     }
     copies.compareRemainingPages();
+    new FileVerifier(queries, comparison).verifyFiles();
     return comparison.createResult(fromOffset, Math.max(offset, range.endOffset()));
   }
 

@@ -28,6 +28,9 @@ final class FileRepairer {
   /** The missing files whose last copy has failed, and when each is tried again. */
   private final Map<StoredFile, Long> retryNanosByFile = new HashMap<>();
 
+  private int stripeIndex = -1;
+  private int completedStripeIndex = -1;
+
   FileRepairer(NodeContext context, LocalFiles files, FileList list, FileDownloader downloader) {
     this.context = context;
     this.environment = context.environment();
@@ -39,6 +42,7 @@ final class FileRepairer {
         .getMetrics()
         .setGauge(
             "storage_missing_files", "Stored files that this member lacks", missingFiles::size);
+    findMissingFiles();
     list.addListener(this::findMissingFiles);
     files.addDamageListener(this::findMissingFiles);
     context.layouts().addListener(_ -> findMissingFiles());
@@ -58,7 +62,7 @@ final class FileRepairer {
   /** A damaged upload counts too, because this node may have confirmed it. */
   private void findMissingFiles() {
     Layout layout = context.layouts().getLayout();
-    int stripeIndex = layout.findStripeIndex(environment.getSelf());
+    stripeIndex = layout.findStripeIndex(environment.getSelf());
     missingFiles.clear();
     Stream.concat(list.getLiveFiles().files().stream(), files.listCopies().stream())
         .filter(file -> file.stripeIndex() == stripeIndex)
@@ -70,7 +74,11 @@ final class FileRepairer {
   private void startDownloads() {
     missingFiles.removeIf(files::hasIntactCopy);
     retryNanosByFile.keySet().retainAll(missingFiles);
-    context.health().missingFileCount = missingFiles.size();
+    if (isComplete()) {
+      completedStripeIndex = stripeIndex;
+    }
+    context.health().isCopyingFiles =
+        !missingFiles.isEmpty() && completedStripeIndex != stripeIndex;
     context.health().unrepairableFileCount = retryNanosByFile.size();
     long nowNanos = environment.getNanoTime();
     for (StoredFile file : List.copyOf(missingFiles)) {

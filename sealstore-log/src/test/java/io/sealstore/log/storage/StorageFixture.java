@@ -98,12 +98,16 @@ final class StorageFixture {
       this.disk = disk;
       this.environment =
           new Environment(nodeId, this, this::getPeer, new Random(random.nextLong()));
-      List<Topology.Node> storageNodes =
-          Stream.of("a", "b", "c")
-              .map(id -> new Topology.Node(id, List.of(Role.STORAGE), id, 0))
+      List<Topology.Node> topologyNodes =
+          Stream.concat(
+                  storageNodeIds.stream()
+                      .map(id -> new Topology.Node(id, List.of(Role.STORAGE), id, 0)),
+                  Stream.of(new Topology.Node("reader", List.of(Role.READER), "reader", 0))
+                      .filter(_ -> hasReader))
               .toList();
       var context =
-          NodeContext.create(environment, new Topology(clusterId, 1, stripeCount, 1, storageNodes));
+          NodeContext.create(
+              environment, new Topology(clusterId, 1, stripeCount, 1, topologyNodes));
       this.health = context.health();
       new StorageNode(context, this, settings);
     }
@@ -233,6 +237,8 @@ final class StorageFixture {
   final Random random;
   String clusterId = "cluster";
   int stripeCount = 1;
+  List<String> storageNodeIds = List.of("a", "b", "c");
+  boolean hasReader;
 
   /** If false, an exception that ends an incarnation also fails the test. */
   boolean expectsFailure;

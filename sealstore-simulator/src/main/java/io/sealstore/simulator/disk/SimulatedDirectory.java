@@ -119,6 +119,10 @@ public final class SimulatedDirectory implements Directory {
     return isDamaged;
   }
 
+  public boolean hasDurableFile(String name) {
+    return durableFiles.containsKey(name) && files.containsKey(name);
+  }
+
   /** Returns a durable copy of the current contents, like a file system snapshot. */
   public SimulatedDirectory createCopy() {
     var copy = new SimulatedDirectory(simulation);

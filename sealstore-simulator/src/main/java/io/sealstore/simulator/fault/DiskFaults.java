@@ -104,7 +104,8 @@ final class DiskFaults {
     return damageFiles(
         node,
         (directory, _) ->
-            directory.makeSectorUnreadable(name -> name.matches(".*\\.(log|index|progress2?)")));
+            directory.makeSectorUnreadable(
+                name -> name.matches(".*\\.(log|index|progress2?)|stored-.*")));
   }
 
   /**

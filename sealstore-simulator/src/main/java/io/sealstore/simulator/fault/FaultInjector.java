@@ -6,6 +6,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
+import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.LayoutMessage;
 import io.sealstore.protocol.message.LogMessage;
 import io.sealstore.protocol.message.Message;
@@ -59,6 +60,7 @@ public final class FaultInjector {
           LayoutMessage.Accepted.class,
           LayoutMessage.NewLayout.class,
           LogMessage.WriteMarkers.class,
+          FileMessage.FileStored.class,
           LogMessage.Trim.class,
           LogMessage.Anchor.class);
 

@@ -11,6 +11,7 @@ public enum Property {
   READ_YOUR_WRITES("promise 3 (a client reads its own acknowledged commits)"),
   SINGLE_ENTRY("promise 4 (no position holds two different entries)"),
   NO_SILENT_LOSS("promise 5 (an append is never silently lost)"),
+  LIVE_FILES("every live file stays readable"),
   SINGLE_LAYOUT("one layout per epoch"),
   EXACTLY_ONCE("exactly once"),
   JUSTIFIED_VERDICT("every abort has a cause"),

@@ -56,6 +56,7 @@ final class RedundancyReporter {
     for (int index = 0; index < layout.stripes().size(); index++) {
       Group stripe = layout.stripes().get(index);
       addMissingEntry(index, stripe, problems);
+      addMissingFiles(index, stripe, problems);
       findGroupProblem("Stripe " + index, Role.STORAGE, stripe, isRefused).ifPresent(problems::add);
     }
     Problem.findToleranceMismatch(cluster.getTopology().tolerance(), layout)
@@ -77,6 +78,18 @@ final class RedundancyReporter {
           new Problem(
               "No member of stripe %s holds the released offset=%s."
                   .formatted(stripeIndex, offsets.getFirst()),
+              "It is copied from a former member that is up and holds it. If there is none: "
+                  + RecoveryQuorum.LOST_DISKS_REMEDY));
+    }
+  }
+
+  private void addMissingFiles(int stripeIndex, Group stripe, List<Problem> problems) {
+    if (stripe.getNodeIds().stream()
+        .allMatch(nodeId -> monitor.getHealth(nodeId).storage().unrepairableFileCount() > 0)) {
+      problems.add(
+          new Problem(
+              "Every member of stripe %s lacks a stored file, and finds no intact copy."
+                  .formatted(stripeIndex),
               "It is copied from a former member that is up and holds it. If there is none: "
                   + RecoveryQuorum.LOST_DISKS_REMEDY));
     }
@@ -118,7 +131,7 @@ final class RedundancyReporter {
         : Optional.of(
             new Problem(
                 groupName + " is being repaired or verified on nodes=" + unrepairedIds + ".",
-                "Unless another problem names them, wait until they have read their disks and copied what they lack."));
+                "Unless another problem names them, wait until they have read their disks and copied what they lack. They need a reader to tell them the live files."));
   }
 
   private String describeMemberRemedy(Role role, Group group, int fullSize, boolean isRefused) {
