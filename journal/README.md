@@ -60,6 +60,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Overload](decisions/overload.md): **superseded** in part by [One latency target per queue](decisions/one-latency-target.md)
 - [Numbering the log across epochs](decisions/positions.md)
 - [A replica owns its reserve](decisions/preallocated-capacity.md)
+- [Storage nodes keep the checkpoint files](decisions/file-service.md)
 - [Racing connections](decisions/racing-connections.md)
 - [The read barrier, and when to skip it](decisions/read-barrier.md)
 - [Reads beside the barrier](decisions/read-path.md)

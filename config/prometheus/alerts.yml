@@ -93,6 +93,7 @@ groups:
       - alert: SealstoreDiskDamaged
         expr: >-
           increase(sealstore_storage_damaged_entries_total[1h]) > 0
+          or increase(sealstore_storage_damaged_files_total[1h]) > 0
           or increase(sealstore_storage_lost_records_total[1h]) > 0
           or increase(sealstore_storage_lost_files_total[1h]) > 0
           or (sealstore_storage_lost_records_total > 0 unless sealstore_storage_lost_records_total offset 1h)
