@@ -125,6 +125,12 @@ final class BackupCommands {
     @Option(names = "--to", required = true, paramLabel = "DIR", description = "Backup directory.")
     Path directory;
 
+    @Option(
+        names = "--base",
+        paramLabel = "DIR",
+        description = "An earlier backup. Its files are copied from there, not from the cluster.")
+    @Nullable Path baseDirectory;
+
     @Option(names = "--no-verify", description = "Do not replay the backup to compare its digests.")
     boolean isUnverified;
 
@@ -134,6 +140,9 @@ final class BackupCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
       if (continuous != null) {
+        if (baseDirectory != null) {
+          throw new IllegalArgumentException("--base cannot be combined with --continuous");
+        }
         var settings =
             ContinuousBackup.Settings.ofRetention(Duration.ofHours(continuous.retentionHours));
         new ContinuousBackup(
@@ -144,7 +153,14 @@ final class BackupCommands {
             .runBackup();
       } else {
         var target = new BackupDirectory(directory);
-        var backup = new Backup(config.loadClientConfig(Access.ADMIN), target, progress);
+        BackupDirectory base =
+            baseDirectory == null
+                ? null
+                : new BackupSeries(baseDirectory)
+                    .readIntactGenerations(/* needsNewest= */ false)
+                    .getLast()
+                    .directory();
+        var backup = new Backup(config.loadClientConfig(Access.ADMIN), target, base, progress);
         BackupManifest manifest = backup.runBackup(isUnverified ? null : passes.getSettings());
         printBackup(List.of(new Generation(target, manifest)), !isUnverified);
       }

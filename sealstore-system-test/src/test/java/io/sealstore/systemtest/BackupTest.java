@@ -14,10 +14,12 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.tools.admin.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -105,10 +107,16 @@ class BackupTest {
 
   @Test
   void detectsDamagedAndInterruptedBackups(@TempDir Path copy) throws Exception {
-    List<String> names = List.of("checkpoint", "log-000000", "log-000001", "manifest");
-    for (String name : names) {
+    List<String> checkpointNames;
+    try (Stream<Path> files = Files.list(backup)) {
+      checkpointNames =
+          files.filter(BackupTest::isCheckpointFile).map(file -> "" + file.getFileName()).toList();
+    }
+    List<String> names = new ArrayList<>(List.of("log-000000", "log-000001", "manifest"));
+    for (String name : Stream.concat(checkpointNames.stream(), names.stream()).toList()) {
       Files.copy(backup.resolve(name), copy.resolve(name));
     }
+    names.addAll(List.of(checkpointNames.getFirst(), checkpointNames.getLast()));
     runCommand("verify-backup", "--from", copy).assertSuccess();
 
     for (String name : names) {
@@ -133,6 +141,10 @@ class BackupTest {
     source.runSubcommand("backup", "--to", backup).assertFailure("trimmed", "new directory");
     source.runSubcommand("backup", "--to", directory).assertFailure("neither empty nor a backup");
     assertThat(backup.resolve("manifest")).hasBinaryContent(manifest);
+  }
+
+  static boolean isCheckpointFile(Path file) {
+    return file.getFileName().toString().startsWith("checkpoint-");
   }
 
   private static boolean isFenced(SealstoreClient client) {

@@ -127,6 +127,14 @@ record FormatSample(
     return records;
   }
 
+  /** A restore gives every record a new version. */
+  static Map<String, StoredValue> removeVersions(Map<String, StoredValue> records) {
+    Map<String, StoredValue> values = new TreeMap<>();
+    records.forEach((key, value) ->
+        values.put(key, new StoredValue(value.hexValue(), /* version= */ 0, value.expiryTime())));
+    return values;
+  }
+
   static List<LogEntry> readLog(ProcessCluster cluster, long firstOffset, long lastOffset)
       throws IOException {
     try (var inspector = new LogInspector(ClientConfig.load(cluster.getClusterFile()))) {

@@ -6,17 +6,26 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.log.disk.Directory;
+import io.sealstore.protocol.Role;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.chaos.ProxyNetwork;
+import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.tools.local.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -68,6 +77,20 @@ final class ProcessCluster implements AutoCloseable {
 
   NodeConfig getNode(String nodeId) {
     return ClusterConfig.load(getClusterFile()).getNode(nodeId);
+  }
+
+  Path getDataDirectory(String nodeId) {
+    return getNode(nodeId).resolveDataDirectory(getClusterFile());
+  }
+
+  /** The readers must be stopped. */
+  void deleteReaderDirectories() throws IOException {
+    for (String nodeId :
+        ClusterConfig.load(getClusterFile()).toTopology().getNodeIds(Role.READER)) {
+      if (Files.exists(getDataDirectory(nodeId))) {
+        Directories.deleteRecursively(getDataDirectory(nodeId));
+      }
+    }
   }
 
   Object[] getStartArguments() {
@@ -160,6 +183,42 @@ final class ProcessCluster implements AutoCloseable {
     localCluster.stopNodes();
     for (NodeConfig node : ClusterConfig.load(getClusterFile()).nodes()) {
       localCluster.launchNode(node.id());
+    }
+  }
+
+  /** Requests a checkpoint, and kills all nodes when its first file reaches {@code nodeId}. */
+  void killNodesDuringCheckpoint(String nodeId) throws Exception {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (NodeConfig node : ClusterConfig.load(getClusterFile()).nodes()) {
+      processes.add(findProcess(node.id()).orElseThrow());
+    }
+    try (WatchService watcher = directory.getFileSystem().newWatchService()) {
+      getDataDirectory(nodeId).register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      Process command =
+          CommandResult.createCommand("checkpoint", "--config", getClusterFile()).start();
+      try {
+        waitForStoredFile(watcher);
+        processes.forEach(ProcessHandle::destroyForcibly);
+      } finally {
+        command.destroyForcibly().waitFor();
+      }
+    }
+    killNodes();
+  }
+
+  private static void waitForStoredFile(WatchService watcher) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (true) {
+      WatchKey key = watcher.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (key == null) {
+        throw new AssertionError("no stored file was created within timeout=" + TIMEOUT);
+      }
+      if (key.pollEvents().stream()
+          .anyMatch(
+              event -> String.valueOf(event.context()).startsWith(Directory.STORED_FILE_PREFIX))) {
+        return;
+      }
+      key.reset();
     }
   }
 

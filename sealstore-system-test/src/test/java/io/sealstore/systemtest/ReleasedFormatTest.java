@@ -9,7 +9,6 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
-import io.sealstore.systemtest.FormatSample.StoredValue;
 import io.sealstore.tools.admin.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,15 +80,42 @@ class ReleasedFormatTest {
     }
   }
 
+  /** The first checkpoint in files replaces the one in the log, which is then trimmed. */
+  @Test
+  void keepsContentsIfFirstCheckpointIsKilled(@TempDir Path targetDirectory) throws Exception {
+    FormatSample sample = extractSample();
+    Path backup = directory.resolve("backup-before-checkpoint");
+    try (var cluster = sample.createCluster(directory)) {
+      cluster.startNodes();
+      cluster.killNodesDuringCheckpoint("storage-1");
+      cluster.startNodes();
+      cluster.runSubcommand("backup", "--to", backup).assertSuccess();
+
+      cluster.runSubcommand("checkpoint").assertSuccess();
+      cluster.killNodes();
+      cluster.deleteReaderDirectories();
+      cluster.startNodes();
+
+      assertThat(Position.getOffset(cluster.fetchStatus().get("trimPosition").asLong()))
+          .isGreaterThan(sample.lastOffset());
+      checkState(cluster, sample);
+    }
+    checkRestore(backup, targetDirectory, sample);
+  }
+
   @Test
   void restoresReleasedBackup(@TempDir Path clusterDirectory) throws Exception {
-    FormatSample sample = extractSample();
+    checkRestore(directory.resolve("backup"), clusterDirectory, extractSample());
+  }
+
+  private void checkRestore(Path backup, Path clusterDirectory, FormatSample sample)
+      throws Exception {
     try (var cluster = ProcessCluster.startCluster(clusterDirectory, /* tolerance= */ 0);
         var client = cluster.connectClient()) {
-      cluster.runSubcommand("restore", "--from", directory.resolve("backup")).assertSuccess();
+      cluster.runSubcommand("restore", "--from", backup).assertSuccess();
 
-      assertThat(removeVersions(FormatSample.readRecords(client)))
-          .isEqualTo(removeVersions(sample.records()));
+      assertThat(FormatSample.removeVersions(FormatSample.readRecords(client)))
+          .isEqualTo(FormatSample.removeVersions(sample.records()));
       checkCounters(client, sample);
       checkIdempotencyKeys(client, sample);
     }
@@ -100,6 +126,14 @@ class ReleasedFormatTest {
   }
 
   private void checkContents(ProcessCluster cluster, FormatSample sample) throws Exception {
+    checkState(cluster, sample);
+    assertThat(
+            FormatSample.formatEntries(
+                FormatSample.readLog(cluster, sample.firstOffset(), sample.lastOffset())))
+        .isEqualTo(sample.entries());
+  }
+
+  private void checkState(ProcessCluster cluster, FormatSample sample) {
     try (var client = cluster.connectClient()) {
       assertThat(FormatSample.readRecords(client)).isEqualTo(sample.records());
       checkCounters(client, sample);
@@ -110,10 +144,6 @@ class ReleasedFormatTest {
               assertThat(client.resolveOutcome(id)).contains(new Position(position)));
       assertThat(client.resolveOutcome(sample.abortedTransactionId())).isEmpty();
     }
-    assertThat(
-            FormatSample.formatEntries(
-                FormatSample.readLog(cluster, sample.firstOffset(), sample.lastOffset())))
-        .isEqualTo(sample.entries());
   }
 
   private void checkIdempotencyKeys(SealstoreClient client, FormatSample sample) {
@@ -164,13 +194,5 @@ class ReleasedFormatTest {
                         .runReadOnly(view -> view.getCounter(Key.of(FormatSample.TABLE, name)))
                         .value())
                 .isEqualTo(value));
-  }
-
-  /** A restore gives every record a new version. */
-  private static Map<String, StoredValue> removeVersions(Map<String, StoredValue> records) {
-    Map<String, StoredValue> values = new TreeMap<>();
-    records.forEach((key, value) ->
-        values.put(key, new StoredValue(value.hexValue(), /* version= */ 0, value.expiryTime())));
-    return values;
   }
 }

@@ -8,15 +8,22 @@ import io.sealstore.tools.bulk.Progress;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the current checkpoints and the log above them, or extends such a copy. */
+/** Copies the current checkpoint and the log above it, or extends such a copy. */
 public final class Backup {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   private final ClientConfig config;
   private final BackupDirectory directory;
+  private final @Nullable BackupDirectory base;
   private final Progress progress;
 
-  public Backup(ClientConfig config, BackupDirectory directory, Progress progress) {
+  /** {@code base} is an earlier backup, whose files need not be read from the cluster. */
+  public Backup(
+      ClientConfig config,
+      BackupDirectory directory,
+      @Nullable BackupDirectory base,
+      Progress progress) {
+    this.base = base;
     this.config = config;
     this.directory = directory;
     this.progress = progress;
@@ -66,7 +73,7 @@ public final class Backup {
     try (var client = SealstoreClient.connect(config);
         var admin = new ClusterAdmin(config)) {
       LogEnd start = LogEnd.fetchEnd(client, admin, witness);
-      try (var writer = BackupWriter.startWriter(config, directory, progress, start)) {
+      try (var writer = BackupWriter.startWriter(config, directory, base, progress, start)) {
         manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin, start.witness()));
       }
     }

@@ -4,11 +4,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.tools.backup.BackupManifest.Version1;
 import io.sealstore.tools.backup.BackupManifest.Version2;
 import io.sealstore.tools.backup.BackupManifest.Version3;
 import io.sealstore.tools.files.DurableFiles;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 public record BackupDirectory(Path path) {
   private static final int FORMAT_VERSION = 4;
 
+  private static final int MAX_DELETION_COUNT = 10;
   private static final String MANIFEST_NAME = "manifest";
   private static final Envelope<BackupManifest> ENVELOPE =
       new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"))
@@ -51,7 +54,7 @@ public record BackupDirectory(Path path) {
     Path file = path.resolve(MANIFEST_NAME);
     if (!isComplete()) {
       throw new IOException(
-          Files.exists(getCheckpointFile())
+          hasEntryFile()
               ? "directory=" + path + " has no manifest: the backup is running or was interrupted"
               : "directory=" + path + " holds no backup");
     }
@@ -81,6 +84,11 @@ public record BackupDirectory(Path path) {
             .formatted(path, clusterId));
   }
 
+  CheckpointFiles getCheckpointFiles() {
+    return new CheckpointFiles(path);
+  }
+
+  /** Holds the entries of checkpoints before version 4. Without those, it is empty. */
   Path getCheckpointFile() {
     return path.resolve("checkpoint");
   }
@@ -89,16 +97,17 @@ public record BackupDirectory(Path path) {
     return path.resolve("log-%06d".formatted(segmentIndex));
   }
 
-  /** Deletes a backup with one segment when the JVM exits, also on a signal. */
+  /** Deletes this backup when the JVM exits, also on a signal. */
   void deleteOnExit() {
-    Stream.of(
-            path,
-            path.resolve(LOCK_NAME),
-            path.resolve(MANIFEST_NAME),
-            getUnfinishedMarker(),
-            getCheckpointFile(),
-            getLogFile(0))
-        .forEach(file -> file.toFile().deleteOnExit());
+    Runnable deletion =
+        () -> {
+          // The threads of a running copy can create more files until the directory is gone.
+          for (int attempt = 0; attempt < MAX_DELETION_COUNT && Files.exists(path); attempt++) {
+            Stream.ofNullable(path.toFile().listFiles()).flatMap(Stream::of).forEach(File::delete);
+            var _ = path.toFile().delete();
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(deletion));
   }
 
   /** An I/O error does not count as absence. */
@@ -108,9 +117,7 @@ public record BackupDirectory(Path path) {
 
   /** Returns whether the directory has a manifest or has lost it. A backup may be writing to it. */
   boolean isComplete() {
-    return hasManifest()
-        || ((Files.exists(getCheckpointFile()) || Files.exists(getLogFile(0)))
-            && !Files.exists(getUnfinishedMarker()));
+    return hasManifest() || (hasEntryFile() && !Files.exists(getUnfinishedMarker()));
   }
 
   boolean hasCompletedMarker() {
@@ -137,6 +144,9 @@ public record BackupDirectory(Path path) {
   /** Fails if a file is missing, or is shorter than {@code manifest} says. */
   void checkFileSizes(BackupManifest manifest) throws IOException {
     EntryFileReader.checkSize(getCheckpointFile(), manifest.checkpointBytes());
+    for (StoredFile file : manifest.listFiles()) {
+      EntryFileReader.checkSize(getCheckpointFiles().getPath(file), file.sizeBytes());
+    }
     for (int index = 0; index < manifest.segments().size(); index++) {
       EntryFileReader.checkSize(getLogFile(index), manifest.segments().get(index).sizeBytes());
     }
@@ -193,6 +203,10 @@ public record BackupDirectory(Path path) {
     if (Files.exists(getUnfinishedMarker())) {
       DurableFiles.deleteFile(getUnfinishedMarker());
     }
+  }
+
+  private boolean hasEntryFile() {
+    return Files.exists(getCheckpointFile()) || Files.exists(getLogFile(0));
   }
 
   private Path getUnfinishedMarker() {

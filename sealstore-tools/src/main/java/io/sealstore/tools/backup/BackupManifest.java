@@ -2,6 +2,7 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import java.time.Instant;
@@ -14,7 +15,7 @@ import java.util.List;
  * @param logId that of the source cluster's log
  * @param shardCount that of the source cluster
  * @param checkpoints an encoded {@link CheckpointSet}
- * @param checkpointBytes the size of the checkpoint file
+ * @param checkpointBytes the size of the file with the entries of checkpoints before version 4
  * @param segments the log files in order, one for each run of the backup
  * @param lastTimeMillis every commit that was acknowledged until then is included
  * @param initialBytes the size of the backup at its first manifest, or 0 if that is unknown
@@ -147,7 +148,20 @@ public record BackupManifest(
   }
 
   public long getSizeBytes() {
-    return checkpointBytes + segments.stream().mapToLong(LogSegment::sizeBytes).sum();
+    return computeCheckpointBytes() + segments.stream().mapToLong(LogSegment::sizeBytes).sum();
+  }
+
+  /** Returns the size of the checkpoint's files and entries. */
+  long computeCheckpointBytes() {
+    return checkpointBytes + sumSizes(listFiles());
+  }
+
+  List<StoredFile> listFiles() {
+    return new CheckpointSet(checkpoints).listFiles();
+  }
+
+  static long sumSizes(List<StoredFile> files) {
+    return files.stream().mapToLong(StoredFile::sizeBytes).sum();
   }
 
   BackupManifest withSummary(LogSummary newSummary) {

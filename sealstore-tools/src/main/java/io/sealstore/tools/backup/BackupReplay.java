@@ -4,6 +4,7 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
@@ -95,6 +96,7 @@ public final class BackupReplay {
 
   private long replayPasses(long position, PassHandler handler, boolean ignoresFence)
       throws IOException, InterruptedException {
+    verifyCheckpointFiles();
     long[] recordDigests = new long[manifest.segments().size()];
     long recordCount = 0;
     for (passIndex = 0; passIndex < passCount; passIndex++) {
@@ -148,6 +150,16 @@ public final class BackupReplay {
     }
     try (var emptyStore = new RecordStore(STORE_SETTINGS)) {
       handler.handlePass(emptyStore, buckets);
+    }
+  }
+
+  /** A load may skip parts of a file, and would not name the file that is damaged. */
+  private void verifyCheckpointFiles() throws IOException {
+    for (StoredFile file : checkpoints.listFiles()) {
+      if (progress.isDue()) {
+        progress.printLine("Verifying the files of the checkpoint");
+      }
+      directory.getCheckpointFiles().verifyFile(file);
     }
   }
 

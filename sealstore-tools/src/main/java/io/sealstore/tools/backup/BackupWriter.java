@@ -1,10 +1,13 @@
 package io.sealstore.tools.backup;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.sealstore.client.ClientConfig;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.bulk.Progress;
@@ -24,8 +27,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the log into one new segment of a backup, until it is closed. A checkpoint is part of the
- * log, so one pass in offset order reads everything before a trim can reach it.
+ * Follows the log into one new segment of a backup, until it is closed. The first segment also gets
+ * the checkpoint: its files, or its entries if a version before 4 wrote it into the log.
  */
 final class BackupWriter implements Closeable {
   private static final TagRange BATCH_TAGS = new TagRange(0, BucketRange.BUCKET_COUNT);
@@ -47,6 +50,7 @@ final class BackupWriter implements Closeable {
   private final long manifestOffset;
   private final EntryFileWriter logFile;
   private final @Nullable EntryFileWriter checkpointFile;
+  private final CheckpointCopy checkpointCopy = new CheckpointCopy();
 
   // The connection's thread writes these under the lock of this writer.
   private final NavigableMap<Long, Boundary> boundariesByOffset = new TreeMap<>();
@@ -81,9 +85,17 @@ final class BackupWriter implements Closeable {
         previous == null ? new EntryFileWriter(directory.getCheckpointFile(), backupId) : null;
   }
 
-  /** Starts a backup from the latest checkpoints, or continues the one in {@code directory}. */
+  /**
+   * Starts a backup from the latest checkpoint, or continues the one in {@code directory}.
+   *
+   * @param base an earlier backup, whose files need not be read from the cluster
+   */
   static BackupWriter startWriter(
-      ClientConfig config, BackupDirectory directory, Progress progress, LogEnd currentEnd)
+      ClientConfig config,
+      BackupDirectory directory,
+      @Nullable BackupDirectory base,
+      Progress progress,
+      LogEnd currentEnd)
       throws IOException, InterruptedException {
     BackupManifest previous =
         directory.hasManifest()
@@ -96,12 +108,17 @@ final class BackupWriter implements Closeable {
       directory.createUnfinishedMarker();
     }
     var log = new LogConnection(config, currentEnd.logId());
+    Closeable resource = log::close;
     try {
       var writer = new BackupWriter(config, directory, progress, log, previous);
+      resource = writer;
+      if (previous == null) {
+        writer.startCheckpointCopy(base);
+      }
       writer.startCopy(currentEnd.digests().offset());
       return writer;
     } catch (IOException | InterruptedException | RuntimeException e) {
-      log.close();
+      resource.close();
       throw e;
     }
   }
@@ -145,8 +162,11 @@ final class BackupWriter implements Closeable {
   }
 
   /** Throws the failure of the copy, if it has one. */
-  boolean hasCopied(LogEnd end) throws IOException {
+  boolean hasCopied(LogEnd end) throws IOException, InterruptedException {
     log.checkCopy();
+    if (previous == null && !checkpointCopy.isComplete()) {
+      return false;
+    }
     synchronized (this) {
       return copiedOffset >= end.digests().offset();
     }
@@ -162,6 +182,9 @@ final class BackupWriter implements Closeable {
     }
     long endOffset = end.digests().offset();
     log.waitForOffset(endOffset);
+    if (previous == null) {
+      checkpointCopy.waitUntilComplete(progress);
+    }
     BackupManifest manifest = createManifest(end);
     logFile.syncFile();
     if (checkpointFile != null) {
@@ -179,12 +202,31 @@ final class BackupWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
+    checkpointCopy.close();
     log.close();
     try (logFile) {
       if (checkpointFile != null) {
         checkpointFile.close();
       }
     }
+  }
+
+  private void startCheckpointCopy(@Nullable BackupDirectory base) throws IOException {
+    // Two files with the same contents have one copy.
+    List<StoredFile> files =
+        List.copyOf(
+            checkpoints.listFiles().stream()
+                .collect(toMap(StoredFile::hash, file -> file, (first, _) -> first))
+                .values());
+    CheckpointFiles target = directory.getCheckpointFiles();
+    target.retainFiles(files);
+    log.retainOffset(replayOffset);
+    checkpointCopy.startCopy(
+        files,
+        target,
+        base == null ? List.of(target) : List.of(target, base.getCheckpointFiles()),
+        (file, position, sizeBytes) -> log.readFileRange(file, position, sizeBytes, replayOffset),
+        () -> log.retainOffset(Long.MAX_VALUE));
   }
 
   private synchronized void startCopy(long currentOffset) {
@@ -235,7 +277,10 @@ final class BackupWriter implements Closeable {
         new Boundary(
             later.sizeBytes(), later.fingerprint(), later.summary().withFirstTimeOf(endSummary)));
     if (previous == null && initialBytes == 0) {
-      initialBytes = getCheckpointBytes() + boundary.sizeBytes();
+      initialBytes =
+          getCheckpointBytes()
+              + BackupManifest.sumSizes(checkpoints.listFiles())
+              + boundary.sizeBytes();
     }
     return new BackupManifest(
         backupId,

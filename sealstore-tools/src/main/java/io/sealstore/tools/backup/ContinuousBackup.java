@@ -175,7 +175,9 @@ public final class ContinuousBackup {
       series.deleteIncompleteGenerations();
       current =
           startWriter(
-              continuedDirectory == null ? series.createGeneration() : continuedDirectory, end);
+              continuedDirectory == null ? series.createGeneration() : continuedDirectory,
+              newest == null ? null : newest.directory(),
+              end);
       do {
         LogEnd previousEnd = end;
         end = fetchEnd(previousEnd.witness());
@@ -192,7 +194,7 @@ public final class ContinuousBackup {
         if (successor != null) {
           checkSuccessor(successor, previousEnd, end);
         } else if (isTooLong(manifest) && writer.hasNewerCheckpoints()) {
-          successor = startWriter(series.createGeneration(), end);
+          successor = startWriter(series.createGeneration(), writer.getDirectory(), end);
         }
         if (System.nanoTime() - nextReportNanos >= 0) {
           nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
@@ -245,14 +247,16 @@ public final class ContinuousBackup {
       }
     }
 
-    private BackupWriter startWriter(BackupDirectory directory, LogEnd end)
+    private BackupWriter startWriter(
+        BackupDirectory directory, @Nullable BackupDirectory base, LogEnd end)
         throws IOException, InterruptedException {
-      return BackupWriter.startWriter(config, directory, progress, end);
+      return BackupWriter.startWriter(config, directory, base, progress, end);
     }
 
     private boolean isTooLong(BackupManifest manifest) {
       return manifest.getSizeBytes()
-          > settings.computeMaxGenerationBytes(manifest.checkpointBytes(), manifest.initialBytes());
+          > settings.computeMaxGenerationBytes(
+              manifest.computeCheckpointBytes(), manifest.initialBytes());
     }
 
     private LogEnd fetchEnd(Witness previousWitness) throws IOException, InterruptedException {

@@ -8,10 +8,12 @@ import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
+import io.sealstore.log.client.FileReader;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
@@ -35,6 +37,7 @@ final class LogConnection implements AutoCloseable {
 
   private static final long LAYOUT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
+  private static final long FILE_RETRY_INTERVAL_MILLIS = 200;
 
   /** Receives the entries of a copy on the connection's thread. */
   @FunctionalInterface
@@ -43,12 +46,16 @@ final class LogConnection implements AutoCloseable {
     void handleEntry(long offset, byte @Nullable [] entry) throws IOException;
   }
 
-  /** The log has been trimmed past the entries that a copy needs. */
+  /** The log has been trimmed past the entries or files that a copy needs. */
   static final class TrimmedException extends IOException {
     private static final long serialVersionUID = 1;
 
     TrimmedException(long offset, long trimOffset) {
       super("offset=" + offset + " is below trimOffset=" + trimOffset);
+    }
+
+    TrimmedException(StoredFile file) {
+      super("no storage node has returned file=" + file + ", which a newer checkpoint replaces");
     }
   }
 
@@ -63,7 +70,8 @@ final class LogConnection implements AutoCloseable {
 
   private record Waiter(long offset, CompletableFuture<Boolean> result) {}
 
-  private record LogClients(NodeContext context, ReleaseTracker releases, EntryFetcher fetcher) {}
+  private record LogClients(
+      NodeContext context, ReleaseTracker releases, EntryFetcher fetcher, FileReader files) {}
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("sealstore-backup", 1);
   private final NetworkHost host;
@@ -76,6 +84,8 @@ final class LogConnection implements AutoCloseable {
 
   // Only the connection's thread uses these.
   private long copiedOffset;
+  private boolean isCopying;
+  private long retainedOffset = Long.MAX_VALUE;
   private @Nullable Waiter waiter;
 
   /** The connection reads nothing from a log other than {@code logId}. */
@@ -103,9 +113,51 @@ final class LogConnection implements AutoCloseable {
   void startCopy(long firstOffset, TagRange tags, EntryHandler handler) {
     LogClients log = clients.join();
     host.execute(() -> {
+      isCopying = true;
       setCopiedOffset(firstOffset - 1);
       new Copy(log, tags, handler).tailer.start(firstOffset);
     });
+  }
+
+  /**
+   * Keeps the lease of the copy at or below {@code offset}, and thereby the files of the checkpoint
+   * whose replay starts there. {@link Long#MAX_VALUE} ends that.
+   */
+  void retainOffset(long offset) {
+    host.execute(() -> {
+      retainedOffset = offset;
+      if (isCopying) {
+        setCopiedOffset(copiedOffset);
+      }
+    });
+  }
+
+  /**
+   * Reads from a file of the checkpoint whose replay starts at {@code replayOffset}. It waits out
+   * an outage, and several threads may call it.
+   */
+  byte[] readFileRange(StoredFile file, long position, int sizeBytes, long replayOffset)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + STALL_TIMEOUT_NANOS;
+    LogClients log = clients.join();
+    while (true) {
+      var result = new CompletableFuture<byte[]>();
+      host.execute(() -> log.files().readRange(file, position, sizeBytes, result::complete));
+      byte[] bytes = waitForResult(result);
+      if (bytes.length == sizeBytes) {
+        return bytes;
+      }
+      if (getTrimOffset() > replayOffset) {
+        throw new TrimmedException(file);
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new UnavailableException(
+            "no storage node has returned file=%s for timeoutSeconds=%d"
+                .formatted(file, NANOSECONDS.toSeconds(STALL_TIMEOUT_NANOS)),
+            new TimeoutException());
+      }
+      Thread.sleep(FILE_RETRY_INTERVAL_MILLIS);
+    }
   }
 
   /** Returns when the handler has received {@code offset}. */
@@ -159,7 +211,10 @@ final class LogConnection implements AutoCloseable {
     environment.scheduleRepeatedly(LAYOUT_INTERVAL_NANOS, poll);
     poll.run();
     return new LogClients(
-        context, new ReleaseTracker(context, /* isContinuous= */ true), new EntryFetcher(context));
+        context,
+        new ReleaseTracker(context, /* isContinuous= */ true),
+        new EntryFetcher(context),
+        new FileReader(context));
   }
 
   private <T> T waitForResult(CompletableFuture<T> result)
@@ -186,7 +241,7 @@ final class LogConnection implements AutoCloseable {
 
   private void setCopiedOffset(long offset) {
     copiedOffset = offset;
-    lease.setLease(new TrimLease(leaseId, offset + 1, COPY_LEASE_MILLIS));
+    lease.setLease(new TrimLease(leaseId, Math.min(offset + 1, retainedOffset), COPY_LEASE_MILLIS));
   }
 
   private void notifyWaiter() {
@@ -219,8 +274,7 @@ final class LogConnection implements AutoCloseable {
 
     @Override
     public void handleTrimmed(long trimOffset) {
-      copyFailure = new TrimmedException(tailer.getNextOffset(), trimOffset);
-      lease.setLease(null);
+      endCopy(new TrimmedException(tailer.getNextOffset(), trimOffset));
       notifyWaiter();
     }
 
@@ -231,10 +285,15 @@ final class LogConnection implements AutoCloseable {
         progressNanos = System.nanoTime();
       } catch (IOException e) {
         tailer.stop();
-        copyFailure = e;
-        lease.setLease(null);
+        endCopy(e);
       }
       notifyWaiter();
+    }
+
+    private void endCopy(IOException failure) {
+      copyFailure = failure;
+      isCopying = false;
+      lease.setLease(null);
     }
   }
 }

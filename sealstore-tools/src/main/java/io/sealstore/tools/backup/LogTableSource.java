@@ -50,7 +50,8 @@ public final class LogTableSource implements TableExport.Source {
     var directory =
         new BackupDirectory(Files.createTempDirectory(parentDirectory, "sealstore-export-"));
     directory.deleteOnExit();
-    BackupManifest manifest = new Backup(config, directory, progress).runBackup(null);
+    BackupManifest manifest =
+        new Backup(config, directory, /* base= */ null, progress).runBackup(null);
     List<Key> tableKeys = tables.stream().map(Key::ofScannedTable).toList();
     new BackupReplay(directory, manifest, settings, progress)
         .replayThrough(

@@ -43,7 +43,8 @@ record RestoreTakeover(ClientConfig config, SealstoreClient client, Progress pro
       // Readers refuse reads behind the fence, so only the log shows the records.
       var directory = new BackupDirectory(Files.createTempDirectory("sealstore-restore-"));
       directory.deleteOnExit();
-      BackupManifest manifest = new Backup(config, directory, progress).runBackup(null);
+      BackupManifest manifest =
+          new Backup(config, directory, /* base= */ null, progress).runBackup(null);
       new BackupReplay(directory, manifest, settings, progress)
           .replayIncompleteRestore(
               (store, buckets) -> removeRecords(store.openCursor(buckets), writer));

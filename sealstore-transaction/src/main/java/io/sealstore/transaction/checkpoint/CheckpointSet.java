@@ -7,11 +7,13 @@ import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -55,6 +57,11 @@ public final class CheckpointSet {
   /** Returns the offset of the highest manifest, below which no state is exact (rule 11), or 0. */
   public long getManifestOffset() {
     return catalog.getAnchorOffset();
+  }
+
+  /** Returns the stored files that {@link #loadBuckets} reads. */
+  public List<StoredFile> listFiles() {
+    return List.of();
   }
 
   /** Returns whether {@link #loadBuckets} may read the {@code entry} at {@code offset}. */

@@ -1,0 +1,290 @@
+package io.sealstore.systemtest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.log.disk.Directory;
+import io.sealstore.tools.local.Directories;
+import io.sealstore.tools.local.LocalTopology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** After a trim, the stored files are the only copy of the records. Real processes and files. */
+class CheckpointFilesTest {
+  private static final int COMMIT_COUNT = 60;
+
+  @TempDir Path directory;
+
+  private final RecordedTable table = new RecordedTable(/* seed= */ 1, /* maxValueBytes= */ 400);
+  private ProcessCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void keepsRecordsIfAllNodesAreKilledDuringCheckpoint() throws Exception {
+    startWithCheckpoint(/* tolerance= */ 1);
+    List<Path> earlierFiles = listStoredFiles("storage-1");
+
+    cluster.killNodesDuringCheckpoint("storage-1");
+    cluster.deleteReaderDirectories();
+    cluster.startNodes();
+
+    table.assertContents(cluster);
+    cluster.runSubcommand("checkpoint").assertSuccess();
+    assertThat(listStoredFiles("storage-1")).doesNotContainAnyElementsOf(earlierFiles);
+    assertContentsWithEmptyReaders();
+  }
+
+  @Test
+  void servesWithOldDamagedTruncatedOrForeignReaderDisk() throws Exception {
+    startWithCheckpoint(/* tolerance= */ 0);
+    cluster.stopNodes().assertSuccess();
+    Path readerDirectory = cluster.getDataDirectory("reader-1");
+    Map<Path, byte[]> oldFiles = readFiles(readerDirectory);
+    assertThat(oldFiles.values()).anyMatch(bytes -> bytes.length > 1000);
+    cluster.startNodes();
+    writeAroundCheckpoint(cluster, table);
+
+    cluster.killNodes();
+    assertContentsWithReaderFiles(oldFiles);
+
+    Map<Path, byte[]> files = readFiles(readerDirectory);
+    // The file that names the others stays intact, so the reader finds the damage during its load.
+    files.replaceAll(
+        (name, bytes) -> name.toString().contains("manifest") ? bytes : flipBit(bytes));
+    assertContentsWithReaderFiles(files);
+
+    files = readFiles(readerDirectory);
+    files.replaceAll((_, bytes) -> Arrays.copyOf(bytes, bytes.length / 2));
+    assertContentsWithReaderFiles(files);
+
+    try (var other = ProcessCluster.startCluster(directory.resolve("other"), 0)) {
+      writeAroundCheckpoint(other, new RecordedTable(/* seed= */ 2, /* maxValueBytes= */ 400));
+      other.stopNodes().assertSuccess();
+      assertContentsWithReaderFiles(readFiles(other.getDataDirectory("reader-1")));
+    }
+  }
+
+  @Test
+  void repairsDamagedDeletedAndLostFilesOfEachStorageNode() throws Exception {
+    startWithCheckpoint(/* tolerance= */ 1);
+    waitUntilFullyReplicated();
+    Map<Path, byte[]> intactFiles = readFiles(listStoredFiles("storage-1"));
+
+    cluster.killNode("storage-1");
+    for (Path file : listStoredFiles("storage-1")) {
+      Files.write(file, flipBit(Files.readAllBytes(file)));
+    }
+    assertRepair("storage-1", intactFiles);
+
+    cluster.killNode("storage-2");
+    for (Path file : listStoredFiles("storage-2")) {
+      Files.delete(file);
+    }
+    assertRepair("storage-2", intactFiles);
+
+    cluster.killNode("storage-3");
+    Directories.deleteRecursively(cluster.getDataDirectory("storage-3"));
+    assertRepair("storage-3", intactFiles);
+
+    assertContentsWithEmptyReaders();
+    CommandResult.runCommand("log", "verify", "--config", cluster.getClusterFile()).assertSuccess();
+  }
+
+  @Test
+  void refusesReadsUntilOnlyCopyOfFileIsIntact() throws Exception {
+    startWithCheckpoint(/* tolerance= */ 0);
+    cluster.killNodes();
+    cluster.deleteReaderDirectories();
+    Map<Path, byte[]> intactFiles = readFiles(listStoredFiles("storage-1"));
+    for (Path file : listStoredFiles("storage-1")) {
+      Files.write(file, flipBit(Files.readAllBytes(file)));
+    }
+
+    cluster.launchNodes();
+    cluster.waitUntilStatus(status -> status.get("epoch").asLong() > 1);
+    cluster
+        .runSubcommand("get", FormatSample.TABLE, "partition-1", "row-1", "--timeout", 10)
+        .assertFailure("sealstore:");
+    assertThat(cluster.fetchStatus().get("available").asBoolean()).isFalse();
+
+    cluster.killNodes();
+    writeFiles(cluster.getDataDirectory("storage-1"), intactFiles);
+    cluster.startNodes();
+    table.assertContents(cluster);
+  }
+
+  @Test
+  void erasesDeletedValueFromStorageNodesAndReaders() throws Exception {
+    startWithCheckpoint(/* tolerance= */ 1);
+    // Random bytes do not compress, and short ones seldom cross a page's checksum.
+    byte[] marker = new byte[16];
+    new Random(3).nextBytes(marker);
+    byte[] value = new String(marker, ISO_8859_1).repeat(3).getBytes(ISO_8859_1);
+    Key key = Key.of("customer", "erased");
+    try (var client = cluster.connectClient()) {
+      client.commitConditionally(Map.of(), writes -> writes.put(key, value));
+      cluster.runSubcommand("checkpoint").assertSuccess();
+      assertThat(findFiles(marker)).anyMatch(CheckpointFilesTest::isStoredFile);
+      client.commitConditionally(Map.of(), writes -> writes.delete(key));
+    }
+    // The log file that a storage node is writing stays until its restart.
+    cluster.stopNodes().assertSuccess();
+    cluster.startNodes();
+    waitUntilFullyReplicated();
+
+    JsonNode report = cluster.runSubcommand("checkpoint", "--json").parseJson();
+
+    assertThat(findFiles(marker))
+        .allMatch(file -> file.getFileName().toString().matches(".*\\.(log|free)"));
+    assertThat(report.get("untrimmedNodes")).isEmpty();
+    assertThat(report.get("unerasedReaders")).isEmpty();
+    assertContentsWithEmptyReaders();
+  }
+
+  @Test
+  void backsUpOnlyFilesThatBaseLacks() throws Exception {
+    startWithCheckpoint(/* tolerance= */ 0);
+    Path base = directory.resolve("base");
+    Path backup = directory.resolve("backup");
+    cluster.runSubcommand("backup", "--to", base).assertSuccess();
+    Path damagedFile =
+        listFiles(base).stream().filter(BackupTest::isCheckpointFile).findFirst().orElseThrow();
+    Files.write(damagedFile, flipBit(Files.readAllBytes(damagedFile)));
+    table.writeCommits(cluster, COMMIT_COUNT);
+    String damagedHash = damagedFile.getFileName().toString().substring("checkpoint-".length());
+    for (Path file : listStoredFiles("storage-1")) {
+      if (!file.toString().endsWith(damagedHash)) {
+        Files.write(file, flipBit(Files.readAllBytes(file)));
+      }
+    }
+
+    cluster.runSubcommand("backup", "--to", backup, "--base", base).assertSuccess();
+
+    cluster.close();
+    Directories.deleteRecursively(base);
+    cluster = ProcessCluster.startShardedCluster(directory.resolve("target"));
+    cluster.runSubcommand("restore", "--from", backup).assertSuccess();
+    table.assertRestoredContents(cluster);
+  }
+
+  private void startWithCheckpoint(int tolerance) throws Exception {
+    cluster =
+        new ProcessCluster(directory.resolve("source"), LocalTopology.createDefault(tolerance));
+    cluster.startNodes();
+    writeAroundCheckpoint(cluster, table);
+    assertThat(listStoredFiles("storage-1")).isNotEmpty();
+  }
+
+  private static void writeAroundCheckpoint(ProcessCluster target, RecordedTable records)
+      throws Exception {
+    records.writeCommits(target, COMMIT_COUNT);
+    target.runSubcommand("checkpoint").assertSuccess();
+    records.writeCommits(target, COMMIT_COUNT);
+  }
+
+  private void assertContentsWithEmptyReaders() throws Exception {
+    cluster.killNodes();
+    cluster.deleteReaderDirectories();
+    cluster.startNodes();
+    table.assertContents(cluster);
+  }
+
+  /** Starts the stopped cluster, and stops it after a checkpoint that the reader has written. */
+  private void assertContentsWithReaderFiles(Map<Path, byte[]> files) throws Exception {
+    cluster.deleteReaderDirectories();
+    writeFiles(cluster.getDataDirectory("reader-1"), files);
+    cluster.startNodes();
+    table.assertContents(cluster);
+    writeAroundCheckpoint(cluster, table);
+    cluster.stopNodes().assertSuccess();
+  }
+
+  /** The node must hold intact copies as soon as the cluster counts as fully replicated. */
+  private void assertRepair(String nodeId, Map<Path, byte[]> expectedFiles) throws Exception {
+    cluster.startNodes();
+    waitUntilFullyReplicated();
+    Map<Path, byte[]> files = readFiles(listStoredFiles(nodeId));
+    assertThat(files.keySet()).isEqualTo(expectedFiles.keySet());
+    files.forEach((name, bytes) -> assertThat(bytes).isEqualTo(expectedFiles.get(name)));
+  }
+
+  private void waitUntilFullyReplicated() throws Exception {
+    cluster.waitUntilStatus(status -> status.get("fullyReplicated").asBoolean());
+  }
+
+  private List<Path> listStoredFiles(String nodeId) throws IOException {
+    return listFiles(cluster.getDataDirectory(nodeId)).stream()
+        .filter(CheckpointFilesTest::isStoredFile)
+        .toList();
+  }
+
+  private List<Path> findFiles(byte[] marker) throws IOException {
+    List<Path> matches = new ArrayList<>();
+    for (Path nodeDirectory : listFiles(directory.resolve("source/data"))) {
+      for (Path file : listFiles(nodeDirectory)) {
+        try {
+          if (Files.readString(file, ISO_8859_1).contains(new String(marker, ISO_8859_1))) {
+            matches.add(file);
+          }
+        } catch (NoSuchFileException _) {
+          // The running node has deleted or renamed it.
+        }
+      }
+    }
+    return matches;
+  }
+
+  private static boolean isStoredFile(Path file) {
+    return file.getFileName().toString().startsWith(Directory.STORED_FILE_PREFIX);
+  }
+
+  private static List<Path> listFiles(Path parent) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.sorted().toList();
+    }
+  }
+
+  private static Map<Path, byte[]> readFiles(Path parent) throws IOException {
+    return readFiles(listFiles(parent));
+  }
+
+  private static Map<Path, byte[]> readFiles(List<Path> files) throws IOException {
+    Map<Path, byte[]> contentsByName = new HashMap<>();
+    for (Path file : files) {
+      contentsByName.put(file.getFileName(), Files.readAllBytes(file));
+    }
+    return contentsByName;
+  }
+
+  private static void writeFiles(Path parent, Map<Path, byte[]> contentsByName) throws IOException {
+    Files.createDirectories(parent);
+    for (Map.Entry<Path, byte[]> file : contentsByName.entrySet()) {
+      Files.write(parent.resolve(file.getKey()), file.getValue());
+    }
+  }
+
+  private static byte[] flipBit(byte[] bytes) {
+    if (bytes.length > 0) {
+      bytes[bytes.length / 2] ^= 1;
+    }
+    return bytes;
+  }
+}
