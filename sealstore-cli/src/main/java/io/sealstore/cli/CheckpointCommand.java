@@ -35,21 +35,15 @@ final class CheckpointCommand implements Callable<Integer> {
       TrimReport report = TrimReport.fetchReport(admin, trimOffset);
       List<String> nodeIds = report.untrimmedNodeIds();
       String text = "Checkpointed, and trimmed the log below offset " + trimOffset + ".";
-      List<String> readerIds = report.unerasedReaderIds();
       if (!nodeIds.isEmpty()) {
-        text += " The storage nodes=" + nodeIds + " may still hold those entries.";
-      }
-      if (!readerIds.isEmpty()) {
-        text += " The files of readers=" + readerIds + " may still hold deleted values.";
+        text += " The storage nodes=" + nodeIds + " may still hold those entries, or replaced files.";
       }
       output.printResult(
           Map.of(
               "trimPosition",
               Position.pack(trimOffset, 0),
               "untrimmedNodes",
-              nodeIds,
-              "unerasedReaders",
-              readerIds),
+              nodeIds),
           text);
       return report.hasUntrimmedReplica() ? UNTRIMMED_REPLICA_EXIT_CODE : ExitCode.OK;
     }

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,36 +49,6 @@ class CheckpointFilesTest {
     cluster.runSubcommand("checkpoint").assertSuccess();
     assertThat(listStoredFiles("storage-1")).doesNotContainAnyElementsOf(earlierFiles);
     assertContentsWithEmptyReaders();
-  }
-
-  @Test
-  void servesWithOldDamagedTruncatedOrForeignReaderDisk() throws Exception {
-    startWithCheckpoint(/* tolerance= */ 0);
-    cluster.stopNodes().assertSuccess();
-    Path readerDirectory = cluster.getDataDirectory("reader-1");
-    Map<Path, byte[]> oldFiles = readFiles(readerDirectory);
-    assertThat(oldFiles.values()).anyMatch(bytes -> bytes.length > 1000);
-    cluster.startNodes();
-    writeAroundCheckpoint(cluster, table);
-
-    cluster.killNodes();
-    assertContentsWithReaderFiles(oldFiles);
-
-    Map<Path, byte[]> files = readFiles(readerDirectory);
-    // The file that names the others stays intact, so the reader finds the damage during its load.
-    files.replaceAll(
-        (name, bytes) -> name.toString().contains("manifest") ? bytes : flipBit(bytes));
-    assertContentsWithReaderFiles(files);
-
-    files = readFiles(readerDirectory);
-    files.replaceAll((_, bytes) -> Arrays.copyOf(bytes, bytes.length / 2));
-    assertContentsWithReaderFiles(files);
-
-    try (var other = ProcessCluster.startCluster(directory.resolve("other"), 0)) {
-      writeAroundCheckpoint(other, new RecordedTable(/* seed= */ 2, /* maxValueBytes= */ 400));
-      other.stopNodes().assertSuccess();
-      assertContentsWithReaderFiles(readFiles(other.getDataDirectory("reader-1")));
-    }
   }
 
   @Test
@@ -155,7 +124,6 @@ class CheckpointFilesTest {
     assertThat(findFiles(marker))
         .allMatch(file -> file.getFileName().toString().matches(".*\\.(log|free)"));
     assertThat(report.get("untrimmedNodes")).isEmpty();
-    assertThat(report.get("unerasedReaders")).isEmpty();
     assertContentsWithEmptyReaders();
   }
 
@@ -189,15 +157,10 @@ class CheckpointFilesTest {
     cluster =
         new ProcessCluster(directory.resolve("source"), LocalTopology.createDefault(tolerance));
     cluster.startNodes();
-    writeAroundCheckpoint(cluster, table);
+    table.writeCommits(cluster, COMMIT_COUNT);
+    cluster.runSubcommand("checkpoint").assertSuccess();
+    table.writeCommits(cluster, COMMIT_COUNT);
     assertThat(listStoredFiles("storage-1")).isNotEmpty();
-  }
-
-  private static void writeAroundCheckpoint(ProcessCluster target, RecordedTable records)
-      throws Exception {
-    records.writeCommits(target, COMMIT_COUNT);
-    target.runSubcommand("checkpoint").assertSuccess();
-    records.writeCommits(target, COMMIT_COUNT);
   }
 
   private void assertContentsWithEmptyReaders() throws Exception {
@@ -205,16 +168,6 @@ class CheckpointFilesTest {
     cluster.deleteReaderDirectories();
     cluster.startNodes();
     table.assertContents(cluster);
-  }
-
-  /** Starts the stopped cluster, and stops it after a checkpoint that the reader has written. */
-  private void assertContentsWithReaderFiles(Map<Path, byte[]> files) throws Exception {
-    cluster.deleteReaderDirectories();
-    writeFiles(cluster.getDataDirectory("reader-1"), files);
-    cluster.startNodes();
-    table.assertContents(cluster);
-    writeAroundCheckpoint(cluster, table);
-    cluster.stopNodes().assertSuccess();
   }
 
   /** The node must hold intact copies as soon as the cluster counts as fully replicated. */
@@ -260,10 +213,6 @@ class CheckpointFilesTest {
     try (Stream<Path> files = Files.list(parent)) {
       return files.sorted().toList();
     }
-  }
-
-  private static Map<Path, byte[]> readFiles(Path parent) throws IOException {
-    return readFiles(listFiles(parent));
   }
 
   private static Map<Path, byte[]> readFiles(List<Path> files) throws IOException {

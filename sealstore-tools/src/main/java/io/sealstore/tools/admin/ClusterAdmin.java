@@ -383,11 +383,10 @@ public final class ClusterAdmin implements AutoCloseable {
         .runCheckpoint(timeout);
   }
 
-  /** Completes with the sample {@code name} of a node, or empty if it reports none. */
-  CompletableFuture<OptionalLong> fetchSample(String nodeId, String name) {
-    return fetchMetrics(nodeId)
-        .thenApply(reply -> OptionalLong.of(getSampleValue(reply, name)))
-        .exceptionally(_ -> OptionalLong.empty());
+  /** Like {@link #sendRequest}, with the short timeout of a request that changes nothing. */
+  <R extends Message> CompletableFuture<R> sendQuery(
+      String nodeId, LongFunction<Message> requestFactory, Class<R> replyType) {
+    return client.sendRequest(nodeId, requestFactory, replyType, REQUEST_TIMEOUT);
   }
 
   /** Asks all readers, and returns soon after {@code isSufficient} accepts their digests. */

@@ -1,61 +1,83 @@
 package io.sealstore.tools.admin;
 
+import io.sealstore.protocol.message.FileMessage.InventoryRequest;
+import io.sealstore.protocol.message.FileMessage.Inventory;
+import io.sealstore.protocol.message.LogMessage.AnchorRequest;
+import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
- * The storage nodes that may still hold trimmed entries. A checkpoint waits neither for spares nor
- * for a replica that is silent towards its reader, so each node is asked.
+ * The storage nodes that may still hold trimmed entries or replaced files. A checkpoint waits
+ * neither for spares nor for a replica that is silent towards its reader, so each node is asked.
  *
- * @param untrimmedNodeIds those that do not answer, or report a lower trim offset
+ * @param untrimmedNodeIds those that do not answer, or have not deleted both
  * @param hasUntrimmedReplica whether the layout names one of them, or is unknown
- * @param unerasedReaderIds the readers that do not answer, or whose files may hold deleted values
  */
-public record TrimReport(
-    List<String> untrimmedNodeIds, boolean hasUntrimmedReplica, List<String> unerasedReaderIds) {
+public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedReplica) {
   /** A node that has missed a trim asks one of its peers about once a second. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private enum TrimState {
+    TRIMMED,
+    PENDING,
+    UNREACHABLE
+  }
 
   /** Waits briefly for replicas, and for other nodes that answer, to reach {@code trimOffset}. */
   public static TrimReport fetchReport(ClusterAdmin admin, long trimOffset)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + COPY_TIMEOUT.toNanos();
     while (true) {
-      Map<String, OptionalLong> offsetsById =
-          fetchLowerOffsets(admin, Role.STORAGE, "storage_trim_offset", trimOffset);
-      Map<String, OptionalLong> readerOffsetsById =
-          fetchLowerOffsets(admin, Role.READER, "reader_erased_offset", trimOffset);
-      List<String> nodeIds = List.copyOf(offsetsById.keySet());
+      Map<String, TrimState> statesById = fetchUntrimmedStates(admin, trimOffset);
+      List<String> nodeIds = List.copyOf(statesById.keySet());
       boolean hasReplica = !nodeIds.isEmpty() && mayContainReplica(admin, nodeIds);
-      boolean isPending =
-          hasReplica
-              || Stream.concat(offsetsById.values().stream(), readerOffsetsById.values().stream())
-                  .anyMatch(OptionalLong::isPresent);
+      boolean isPending = hasReplica || statesById.containsValue(TrimState.PENDING);
       if (!isPending || System.nanoTime() - deadlineNanos > 0) {
-        return new TrimReport(nodeIds, hasReplica, List.copyOf(readerOffsetsById.keySet()));
+        return new TrimReport(nodeIds, hasReplica);
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  private static Map<String, OptionalLong> fetchLowerOffsets(
-      ClusterAdmin admin, Role role, String sampleName, long trimOffset) {
-    Map<String, CompletableFuture<OptionalLong>> repliesById = new TreeMap<>();
-    for (String nodeId : admin.getConfig().toTopology().getNodeIds(role)) {
-      repliesById.put(nodeId, admin.fetchSample(nodeId, sampleName));
+  /**
+   * Returns whether a node has deleted the files that the checkpoint at {@code trimOffset} has
+   * replaced. A node knows that they are obsolete only from the list of that checkpoint's anchor.
+   */
+  static boolean hasDeletedFiles(Anchor anchor, Inventory inventory, long trimOffset) {
+    return anchor.trimOffset() >= trimOffset
+        && inventory.anchorOffset() >= anchor.anchorOffset()
+        && inventory.obsoleteFiles().stream()
+            .noneMatch(file -> file.uploadOffset() < trimOffset - 1);
+  }
+
+  private static Map<String, TrimState> fetchUntrimmedStates(ClusterAdmin admin, long trimOffset) {
+    Map<String, CompletableFuture<TrimState>> repliesById = new TreeMap<>();
+    for (String nodeId : admin.getConfig().toTopology().getNodeIds(Role.STORAGE)) {
+      repliesById.put(nodeId, fetchState(admin, nodeId, trimOffset));
     }
-    Map<String, OptionalLong> offsetsById = new TreeMap<>();
-    repliesById.forEach((nodeId, reply) -> offsetsById.put(nodeId, reply.join()));
-    offsetsById.values().removeIf(offset -> offset.orElse(0) >= trimOffset);
-    return offsetsById;
+    Map<String, TrimState> statesById = new TreeMap<>();
+    repliesById.forEach((nodeId, reply) -> statesById.put(nodeId, reply.join()));
+    statesById.values().removeIf(TrimState.TRIMMED::equals);
+    return statesById;
+  }
+
+  private static CompletableFuture<TrimState> fetchState(
+      ClusterAdmin admin, String nodeId, long trimOffset) {
+    return admin
+        .sendQuery(nodeId, AnchorRequest::new, Anchor.class)
+        .thenCompose(anchor ->
+            admin
+                .sendQuery(nodeId, InventoryRequest::new, Inventory.class)
+                .thenApply(inventory -> hasDeletedFiles(anchor, inventory, trimOffset)))
+        .thenApply(isTrimmed -> isTrimmed ? TrimState.TRIMMED : TrimState.PENDING)
+        .exceptionally(_ -> TrimState.UNREACHABLE);
   }
 
   private static boolean mayContainReplica(ClusterAdmin admin, List<String> nodeIds) {
