@@ -36,15 +36,11 @@ final class CheckpointCommand implements Callable<Integer> {
       List<String> nodeIds = report.untrimmedNodeIds();
       String text = "Checkpointed, and trimmed the log below offset " + trimOffset + ".";
       if (!nodeIds.isEmpty()) {
-        text += " The storage nodes=" + nodeIds + " may still hold those entries, or replaced files.";
+        text +=
+            " The storage nodes=" + nodeIds + " may still hold those entries, or replaced files.";
       }
       output.printResult(
-          Map.of(
-              "trimPosition",
-              Position.pack(trimOffset, 0),
-              "untrimmedNodes",
-              nodeIds),
-          text);
+          Map.of("trimPosition", Position.pack(trimOffset, 0), "untrimmedNodes", nodeIds), text);
       return report.hasUntrimmedReplica() ? UNTRIMMED_REPLICA_EXIT_CODE : ExitCode.OK;
     }
   }

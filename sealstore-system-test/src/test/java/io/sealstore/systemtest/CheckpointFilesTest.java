@@ -42,13 +42,29 @@ class CheckpointFilesTest {
     List<Path> earlierFiles = listStoredFiles("storage-1");
 
     cluster.killNodesDuringCheckpoint("storage-1");
-    cluster.deleteReaderDirectories();
     cluster.startNodes();
 
     table.assertContents(cluster);
     cluster.runSubcommand("checkpoint").assertSuccess();
     assertThat(listStoredFiles("storage-1")).doesNotContainAnyElementsOf(earlierFiles);
-    assertContentsWithEmptyReaders();
+    assertContentsAfterRestart();
+  }
+
+  @Test
+  void restartsAndRestoresFromIncrementalCheckpoints() throws Exception {
+    startWithCheckpoint(/* tolerance= */ 0);
+    List<Path> firstFiles = listStoredFiles("storage-1");
+    Path backup = directory.resolve("backup");
+
+    for (int round = 0; round < 2; round++) {
+      table.writeCommits(cluster, /* count= */ 3);
+      overwriteRecordUntilTrim();
+      assertContentsAfterRestart();
+    }
+    cluster.runSubcommand("backup", "--to", backup).assertSuccess();
+
+    assertThat(listStoredFiles("storage-1")).containsAnyElementsOf(firstFiles);
+    assertRestore(backup);
   }
 
   @Test
@@ -73,7 +89,7 @@ class CheckpointFilesTest {
     Directories.deleteRecursively(cluster.getDataDirectory("storage-3"));
     assertRepair("storage-3", intactFiles);
 
-    assertContentsWithEmptyReaders();
+    assertContentsAfterRestart();
     CommandResult.runCommand("log", "verify", "--config", cluster.getClusterFile()).assertSuccess();
   }
 
@@ -81,7 +97,6 @@ class CheckpointFilesTest {
   void refusesReadsUntilOnlyCopyOfFileIsIntact() throws Exception {
     startWithCheckpoint(/* tolerance= */ 0);
     cluster.killNodes();
-    cluster.deleteReaderDirectories();
     Map<Path, byte[]> intactFiles = readFiles(listStoredFiles("storage-1"));
     for (Path file : listStoredFiles("storage-1")) {
       Files.write(file, flipBit(Files.readAllBytes(file)));
@@ -124,7 +139,7 @@ class CheckpointFilesTest {
     assertThat(findFiles(marker))
         .allMatch(file -> file.getFileName().toString().matches(".*\\.(log|free)"));
     assertThat(report.get("untrimmedNodes")).isEmpty();
-    assertContentsWithEmptyReaders();
+    assertContentsAfterRestart();
   }
 
   @Test
@@ -146,8 +161,13 @@ class CheckpointFilesTest {
 
     cluster.runSubcommand("backup", "--to", backup, "--base", base).assertSuccess();
 
-    cluster.close();
     Directories.deleteRecursively(base);
+    assertRestore(backup);
+  }
+
+  /** Replaces the cluster by one with more shards and stripes. */
+  private void assertRestore(Path backup) throws Exception {
+    cluster.close();
     cluster = ProcessCluster.startShardedCluster(directory.resolve("target"));
     cluster.runSubcommand("restore", "--from", backup).assertSuccess();
     table.assertRestoredContents(cluster);
@@ -163,9 +183,23 @@ class CheckpointFilesTest {
     assertThat(listStoredFiles("storage-1")).isNotEmpty();
   }
 
-  private void assertContentsWithEmptyReaders() throws Exception {
+  /** Grows the log, and not the data, until a checkpoint has replaced all earlier entries. */
+  private void overwriteRecordUntilTrim() throws Exception {
+    byte[] value = new byte[256 << 10];
+    try (var client = cluster.connectClient()) {
+      long startPosition = client.fetchLatestPosition().value();
+      long deadlineNanos = System.nanoTime() + ProcessCluster.TIMEOUT.toNanos();
+      while (cluster.fetchStatus().get("trimPosition").asLong() <= startPosition) {
+        assertThat(System.nanoTime() - deadlineNanos).as("time after the timeout").isNegative();
+        for (int index = 0; index < 100; index++) {
+          client.commitConditionally(Map.of(), writes -> writes.put(Key.of("padding", ""), value));
+        }
+      }
+    }
+  }
+
+  private void assertContentsAfterRestart() throws Exception {
     cluster.killNodes();
-    cluster.deleteReaderDirectories();
     cluster.startNodes();
     table.assertContents(cluster);
   }

@@ -7,10 +7,8 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.log.disk.Directory;
-import io.sealstore.protocol.Role;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.chaos.ProxyNetwork;
-import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.tools.local.NodeProcess;
@@ -81,16 +79,6 @@ final class ProcessCluster implements AutoCloseable {
 
   Path getDataDirectory(String nodeId) {
     return getNode(nodeId).resolveDataDirectory(getClusterFile());
-  }
-
-  /** The readers must be stopped. */
-  void deleteReaderDirectories() throws IOException {
-    for (String nodeId :
-        ClusterConfig.load(getClusterFile()).toTopology().getNodeIds(Role.READER)) {
-      if (Files.exists(getDataDirectory(nodeId))) {
-        Directories.deleteRecursively(getDataDirectory(nodeId));
-      }
-    }
   }
 
   Object[] getStartArguments() {

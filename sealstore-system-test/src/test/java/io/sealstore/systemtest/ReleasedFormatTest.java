@@ -93,7 +93,6 @@ class ReleasedFormatTest {
 
       cluster.runSubcommand("checkpoint").assertSuccess();
       cluster.killNodes();
-      cluster.deleteReaderDirectories();
       cluster.startNodes();
 
       assertThat(Position.getOffset(cluster.fetchStatus().get("trimPosition").asLong()))

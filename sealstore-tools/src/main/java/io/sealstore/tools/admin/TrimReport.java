@@ -1,10 +1,10 @@
 package io.sealstore.tools.admin;
 
-import io.sealstore.protocol.message.FileMessage.InventoryRequest;
-import io.sealstore.protocol.message.FileMessage.Inventory;
-import io.sealstore.protocol.message.LogMessage.AnchorRequest;
-import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.FileMessage.Inventory;
+import io.sealstore.protocol.message.FileMessage.InventoryRequest;
+import io.sealstore.protocol.message.LogMessage.Anchor;
+import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -15,6 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RetentionTest {
+  /** Version 1, without a checkpoint. */
+  private static final byte[] EMPTY_ANCHOR = {1, 0, 0, 0, 0};
+
   private static final Duration RETENTION = Duration.ofDays(7);
 
   @TempDir Path directory;
@@ -71,7 +74,7 @@ class RetentionTest {
             "cluster",
             1,
             1,
-            new byte[0],
+            EMPTY_ANCHOR,
             0,
             List.of(),
             LogSummary.createForTimes(1, toMillis(firstDay), toMillis(firstDay)),
