@@ -82,13 +82,13 @@ public final class NodeRoles {
       case LAYOUT -> new LayoutServer(context, guard.getDisk(), settings.layout());
       case SEQUENCER -> createSequencer(context, settings);
       case STORAGE -> createStorage(context, guard.getDisk(), settings);
-      case READER -> createReader(context, guard.getDisk(), settings);
+      case READER -> createReader(context, settings);
       case GATEWAY -> createGateway(context, guard, settings);
     };
   }
 
-  private static Reader createReader(NodeContext context, Disk disk, NodeSettings settings) {
-    var reader = new Reader(context, disk, settings.reader());
+  private static Reader createReader(NodeContext context, NodeSettings settings) {
+    var reader = new Reader(context, settings.reader());
     TableSizeService.addHandler(context, reader);
     return reader;
   }

@@ -7,7 +7,6 @@ import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.lang.management.ManagementFactory;
@@ -33,13 +32,6 @@ public record NodeSettings(
           GatewaySettings.DEFAULT);
 
   private static final String MEMORY_LIMIT_PROPERTY = "sealstore.readerMemoryLimitMiB";
-
-  /**
-   * Lets a reader restart from files of its own, and serve before it has loaded them. It is off
-   * because, beside the checkpoints in the log, it costs 18% of the throughput of one host. Turn it
-   * on if restarts matter more and readers have a spare core. See journal/decisions/shard-files.md.
-   */
-  private static final String READER_FILES_PROPERTY = "sealstore.readerFiles";
 
   private static final long READER_HEAP_BYTES = 2L << 30;
   private static final long MARGIN_BYTES = 512 << 20;
@@ -77,9 +69,6 @@ public record NodeSettings(
                             readerCount,
                             memory::readAvailableBytes)),
                 limitBytes)
-            .withFiles(
-                selectShardFiles(System.getProperty(READER_FILES_PROPERTY, "false"))
-                    .withHeapLimit(Runtime.getRuntime().maxMemory()))
             .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
         .withCluster(cluster);
@@ -93,19 +82,13 @@ public record NodeSettings(
     return new NodeSettings(layout, storage, reader.withCheckpoints(checkpoints), gateway);
   }
 
-  public NodeSettings withShardFiles(ShardFileSettings files) {
-    return new NodeSettings(layout, storage, reader.withFiles(files), gateway);
-  }
-
-  /** Applies the bind interval, the replay bound and the log capacity of {@code cluster}. */
+  /** Applies the bind interval and the log capacity of {@code cluster}. */
   public NodeSettings withCluster(ClusterConfig cluster) {
     Duration interval = cluster.resolveBindInterval();
     StagingSettings staging =
         interval.isZero() ? StagingSettings.OFF : StagingSettings.ofInterval(interval.toNanos());
-    CheckpointSettings checkpoints =
-        cluster.usesOneHost() ? CheckpointSettings.DEFAULT : CheckpointSettings.SEPARATE_HOSTS;
     long capacityMib = Objects.requireNonNullElse(cluster.logCapacityMib(), 0);
-    return withStaging(staging).withCheckpoints(checkpoints).withLogCapacity(capacityMib << 20);
+    return withStaging(staging).withLogCapacity(capacityMib << 20);
   }
 
   public NodeSettings withFileSystemShare(int nodeCount) {
@@ -120,16 +103,6 @@ public record NodeSettings(
 
   public NodeSettings withStaging(StagingSettings staging) {
     return new NodeSettings(layout, storage, reader, gateway.withStaging(staging));
-  }
-
-  private static ShardFileSettings selectShardFiles(String configuredValue) {
-    return switch (configuredValue) {
-      case "true" -> ShardFileSettings.DEFAULT;
-      case "false" -> ShardFileSettings.OFF;
-      default ->
-          throw new IllegalArgumentException(
-              READER_FILES_PROPERTY + "=" + configuredValue + " is neither true nor false");
-    };
   }
 
   static int countHostReaders(ClusterConfig cluster, String nodeId) {

@@ -6,7 +6,6 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.Simulation;
-import io.sealstore.transaction.file.ShardFileSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -62,10 +61,6 @@ public record ClusterSpec(
     return withSettings(
         new NodeSettings(
             defaults.layout(), settings.storage(), defaults.reader(), defaults.gateway()));
-  }
-
-  public ClusterSpec withShardFiles(ShardFileSettings files) {
-    return withSettings(settings.withShardFiles(files));
   }
 
   public ClusterSpec withTopology(Topology newTopology) {

@@ -11,7 +11,6 @@ import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
@@ -39,9 +38,6 @@ final class TinySettings {
         .createSettings(
             simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings(),
             /* hasTinyParts= */ true)
-        // Without files, every restart of a reader tests the checkpoints.
-        .withShardFiles(
-            simulation.drawBoolean(0.5) ? ShardFileSettings.DEFAULT : settings.createFileSettings())
         .withStaging(
             simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings());
   }
@@ -117,7 +113,7 @@ final class TinySettings {
         new CheckpointSettings(
             /* minLogBytes= */ pickValue(1 << 10, 64 << 10),
             CheckpointSettings.DEFAULT.maxReplayBytes(),
-            /* chunkBytes= */ pickValue(512, 8 << 10),
+            /* stepBytes= */ pickValue(256, 8 << 10),
             /* minBytesPerSecond= */ pickValue(32 << 10, 4 << 20),
             /* takeoverDelayNanos= */ MILLISECONDS.toNanos(pickValue(10, 1000)),
             /* minTrimDelayNanos= */ MILLISECONDS.toNanos(pickValue(1, 1000)));
@@ -125,22 +121,13 @@ final class TinySettings {
         format,
         StoreSettings.ofTinySizes(/* maxUndoBytes= */ pickValue(2 << 10, 256 << 10)),
         checkpoints,
-        ShardFileSettings.DEFAULT,
+
         /* maxReplyBytes= */ pickValue(32, 64 << 10),
         /* maxQueuedBytes= */ pickValue(2 << 10, 2 << 20),
         /* snapshotRetentionNanos= */ MILLISECONDS.toNanos(pickValue(300, 30_000)),
         /* digestHistorySize= */ 256,
         /* memoryLimitBytes= */ Long.MAX_VALUE,
         /* counterLimitBytes= */ Long.MAX_VALUE);
-  }
-
-  private ShardFileSettings createFileSettings() {
-    return new ShardFileSettings(
-        /* minSaveLogBytes= */ pickValue(256, 16 << 10),
-        /* bufferBytes= */ pickValue(1 << 10, 16 << 10),
-        /* blockBytes= */ pickValue(32, 1 << 10),
-        /* stepBytes= */ pickValue(64, 1 << 10),
-        /* minFreeBytes= */ 1 << 30);
   }
 
   private int pickValue(int minimum, int maximum) {

@@ -74,7 +74,7 @@ class FeedHistoryScenarioTest {
         new CheckpointSettings(
             /* minLogBytes= */ 1000,
             defaults.maxReplayBytes(),
-            defaults.chunkBytes(),
+            defaults.stepBytes(),
             defaults.minBytesPerSecond(),
             defaults.takeoverDelayNanos(),
             /* minTrimDelayNanos= */ Duration.ofHours(1).toNanos());

@@ -96,7 +96,6 @@ class TableScanScenarioTest {
             base.reader().replayFormat(),
             defaults.store(),
             defaults.checkpoints(),
-            defaults.files(),
             /* maxReplyBytes= */ 700,
             defaults.maxQueuedBytes(),
             RETENTION.toNanos(),

@@ -18,7 +18,6 @@ import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
-import io.sealstore.transaction.file.ShardFileSettings;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,10 +39,7 @@ class WitnessScenarioTest {
 
   private final Simulation simulation = new Simulation(1);
   private final UpgradedCluster cluster =
-      new UpgradedCluster(
-          simulation,
-          ClusterSpec.of(1, 1, 1, 0)
-              .withShardFiles(new ShardFileSettings(2000, 2000, 200, 500, 0)));
+      new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, 0));
   private final Operator operator = new Operator(simulation, cluster.getNetwork().addHost("tool"));
   private int clientCount;
   private AsyncSealstoreClient client;
@@ -58,28 +54,6 @@ class WitnessScenarioTest {
   @AfterEach
   void closeCluster() {
     cluster.close();
-  }
-
-  /** The log grows past the savepoint again before the reader returns. */
-  @Test
-  void discardsReaderFilesFromAfterRollback() {
-    var copies = copyDirectories(_ -> true);
-    cluster.putRecords("lost", 200);
-    cluster.runFor(Duration.ofSeconds(1));
-    SimulatedNode reader = cluster.getNode("reader-0");
-    long savedOffset = reader.getMetric("reader_saved_offset");
-    SimulatedDirectory newerFiles = reader.getDirectory().createCopy();
-    restartAllNodes(copies);
-    assertThat(reader.getMetric("reader_applied_offset")).isLessThan(savedOffset);
-    cluster.putRecords("later", 220);
-    assertThat(reader.getMetric("reader_applied_offset")).isGreaterThan(savedOffset);
-
-    reader.replaceDirectory(newerFiles);
-    reader.start();
-    cluster.runFor(Duration.ofMillis(500));
-
-    assertThat(reader.getCounter("reader_file_load_failures")).isOne();
-    assertThat(reader.getCounter("reader_divergences")).isZero();
   }
 
   @Test

@@ -37,8 +37,8 @@ class WireSchemaTest {
           "log.storage.file.StoredState",
           "server.identity.OwnerFile$Contents",
           "tools.backup.BackupManifest",
-          "transaction.checkpoint.Checkpoints$SavedState",
-          "transaction.file.Manifest",
+          "transaction.checkpoint.CheckpointCatalog$AnchorContents",
+          "transaction.file.BlockIndex",
           "transaction.file.VerdictPage");
 
   private final SortedSet<String> declarations = new TreeSet<>();

@@ -27,7 +27,6 @@ public final class DeviceCheck {
   public static void checkDevice(Directory directory, IOException readFailure) throws IOException {
     List<String> names =
         directory.listFiles().reversed().stream()
-            .filter(name -> !name.startsWith(Directory.CACHE_PREFIX))
             .filter(name -> !name.startsWith(Directory.STORED_FILE_PREFIX))
             .toList();
     List<String> stateNames =

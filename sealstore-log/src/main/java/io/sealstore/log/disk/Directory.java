@@ -8,9 +8,6 @@ public interface Directory {
   /** The unit in which the kernel reads and writes a file, and in which a device tears. */
   int BLOCK_BYTES = 4096;
 
-  /** Starts the name of each file of a reader. They are a cache, and may be deleted at any time. */
-  String CACHE_PREFIX = "shard-";
-
   /** Starts the name of each file that a storage node keeps for the file service. */
   String STORED_FILE_PREFIX = "stored-";
 

@@ -21,13 +21,7 @@ public interface Disk {
     /** Writes of stored files, which must not delay the log. */
     FILE_WRITE,
     /** Reads of stored files. */
-    FILE_READ,
-    /** All changes of a reader's files. */
-    SHARD_WRITE,
-    /** The sequential load of a reader's records. */
-    SHARD_SCAN,
-    /** The loads of single partitions, on which reads wait. */
-    SHARD_LOOKUP
+    FILE_READ
   }
 
   /** File operations. A task touches no state that the state machine uses while it runs. */

@@ -69,7 +69,7 @@ public final class SimulatedDirectory implements Directory {
   public void renameFile(String sourceName, String targetName) throws IOException {
     SimulatedFile file = files.get(sourceName);
     if (file == null) {
-      throw isDamaged || isCacheFile(sourceName)
+      throw isDamaged
           ? new InjectedDiskFault("sourceName=" + sourceName + " was deleted")
           : new NoSuchFileException(sourceName);
     }
@@ -130,24 +130,6 @@ public final class SimulatedDirectory implements Directory {
     copy.durableFiles.putAll(copy.files);
     copy.isDamaged = isDamaged;
     return copy;
-  }
-
-  public static boolean isCacheFile(String name) {
-    return name.startsWith(CACHE_PREFIX);
-  }
-
-  /** Durably replaces a reader's files by those of {@code source}, and changes no other file. */
-  public void replaceCacheFiles(SimulatedDirectory source) {
-    Map<String, SimulatedFile> replacements = source.createCopy().files;
-    replacements.keySet().removeIf(name -> !isCacheFile(name));
-    Consumer<Map<String, SimulatedFile>> change =
-        entries -> {
-          entries.keySet().removeIf(SimulatedDirectory::isCacheFile);
-          entries.putAll(replacements);
-        };
-    change.accept(files);
-    change.accept(durableFiles);
-    unsyncedChanges.add(change);
   }
 
   /** Keeps a random subset of the unsynced sectors and directory changes. */
@@ -319,7 +301,7 @@ public final class SimulatedDirectory implements Directory {
               ? simulation.getRandom().nextInt(contentSize)
               : contentSize - (int) simulation.drawLogUniform(1, contentSize);
       simulation.writeTrace("damage file=" + name + " position=" + position);
-      isDamaged |= !isCacheFile(name);
+      isDamaged = true;
       damage.applyDamage(name, file, position);
     }
   }
@@ -361,12 +343,11 @@ public final class SimulatedDirectory implements Directory {
   }
 
   private final class Handle implements DiskFile {
-    private final String name;
+
     private final SimulatedFile file;
     private final boolean isCached;
 
     Handle(String name, boolean isCached) throws IOException {
-      this.name = name;
       this.file = findOrCreateFile(name);
       this.isCached = isCached;
     }
@@ -402,7 +383,7 @@ public final class SimulatedDirectory implements Directory {
     public void sync() throws IOException {
       beginOperation();
       if (failsNextSync) {
-        failsNextSync = isCacheFile(name); // A reader's fsync does not spare that of a log.
+        failsNextSync = false;
         if (hasDeviceCache) {
           file.failFlush(simulation.getRandom());
           simulation.countPath("disk_failed_flushes", 1);

@@ -94,7 +94,7 @@ final class DiskFaults {
       node.kill();
     }
     for (int count = simulation.getRandom().nextInt(1, 4); count > 0; count--) {
-      damage.accept(node.getDirectory(), name -> !SimulatedDirectory.isCacheFile(name));
+      damage.accept(node.getDirectory(), _ -> true);
     }
     return node::start;
   }

@@ -2,6 +2,7 @@ package io.sealstore.simulator.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.log.disk.Disk;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
@@ -17,6 +18,7 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.Transmission;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -77,7 +79,7 @@ public final class FaultInjector {
   private final NetworkFaults networkFaults;
   private final BarrierFaults barrierFaults;
   private final DiskFaults diskFaults;
-  private final ReaderFileFaults readerFaults;
+
   private final ClockFaults clockFaults;
   private final List<FaultKind> kinds = new ArrayList<>();
   private final List<Runnable> pendingRepairs = new ArrayList<>();
@@ -92,7 +94,7 @@ public final class FaultInjector {
     this.networkFaults = new NetworkFaults(simulation, cluster.getNetwork());
     this.barrierFaults = new BarrierFaults(cluster, networkFaults);
     this.diskFaults = new DiskFaults(cluster, exceedsTolerance);
-    this.readerFaults = new ReaderFileFaults(cluster, diskFaults);
+
     this.clockFaults = new ClockFaults(cluster);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(80, 700));
     this.maxDurationMillis = simulation.drawElement(List.of(200, 800, 2500));
@@ -273,8 +275,7 @@ public final class FaultInjector {
       case OLD_DISK -> diskFaults.restoreBackup(node);
       case FOREIGN_DISK -> diskFaults.mountForeignDisk(node);
       case FULL_MEMORY -> limitMemory(simulation.drawElement(cluster.getNodes(Role.READER)));
-      case RESTART_OF_READERS -> readerFaults.restartReaders();
-      case READER_FILES -> readerFaults.startFault();
+      case RESTART_OF_READERS -> restartReaders();
       case DRAIN -> drainNode(node);
       case ADVANCE -> advanceOffsets();
       case CHECKPOINT -> {
@@ -304,6 +305,23 @@ public final class FaultInjector {
     long usedBytes = reader.getMetric("reader_used_bytes");
     reader.restartWithMemoryLimit(usedBytes * simulation.getRandom().nextInt(50, 110) / 100);
     return () -> reader.restartWithMemoryLimit(Long.MAX_VALUE);
+  }
+
+  /** Slows the reads of files, so that reads and commits meet states that are still loading. */
+  private Runnable restartReaders() {
+    for (SimulatedNode reader : cluster.getNodes(Role.READER)) {
+      if (simulation.drawBoolean(0.5)) {
+        reader.losePower();
+      } else {
+        reader.kill();
+      }
+      reader.start();
+    }
+    List<SimulatedNode> replicas = cluster.getNodes(Role.STORAGE);
+    var delay = Duration.ofMillis(simulation.drawLogUniform(1, 100));
+    replicas.forEach(replica -> replica.delayDiskQueue(Disk.Queue.FILE_READ, delay));
+    return () ->
+        replicas.forEach(replica -> replica.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ZERO));
   }
 
   /** Only a sequencer is drained: a late request could exclude a node until its next restart. */

@@ -47,8 +47,6 @@ public enum FaultKind {
   FULL_MEMORY,
   /** Restarts all readers at once. */
   RESTART_OF_READERS,
-  /** Any fault of a reader's disk, or of its files. */
-  READER_FILES,
   /** An operator's request, which races with the faults. */
   DRAIN,
   /** The first step of a restore, which leaves a gap in the log. */

@@ -189,7 +189,6 @@ final class Scenario {
             RecordSource.FORMAT,
             defaults.store(),
             checkpoints,
-            defaults.files(),
             defaults.maxReplyBytes(),
             defaults.maxQueuedBytes(),
             defaults.snapshotRetentionNanos(),

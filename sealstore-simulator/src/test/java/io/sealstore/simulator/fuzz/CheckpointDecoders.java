@@ -47,6 +47,9 @@ final class CheckpointDecoders {
               BucketRange.ALL,
               (_, offset, tags, consumer) ->
                   consumer.accept(Entries.selectFragments(findEntry(parts, offset), tags)),
+              (file, _, _) -> {
+                throw new MalformedDataException("file=" + file + " does not exist");
+              },
               replayer,
               store);
       // The next checkpoint must be able to write whatever was accepted.

@@ -126,7 +126,7 @@ final class EntryDecoders {
   static List<ByteBuffer> exportTables(Replayer replayer) {
     List<ByteBuffer> parts = new ArrayList<>();
     for (ReplaySnapshot snapshot = replayer.takeSnapshot(); snapshot.hasNextPart(); ) {
-      parts.add(snapshot.exportNextPart(SETTINGS.checkpoints().chunkBytes()));
+      parts.add(snapshot.exportNextPart(SETTINGS.checkpoints().stepBytes()));
     }
     return parts;
   }

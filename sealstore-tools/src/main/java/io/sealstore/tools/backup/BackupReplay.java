@@ -183,7 +183,8 @@ public final class BackupReplay {
               throw new UncheckedIOException(e);
             }
           };
-      checkpoints.loadBuckets(buckets, source, replayer, store);
+      checkpoints.loadBuckets(
+          buckets, source, directory.getCheckpointFiles()::readRange, replayer, store);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -7,6 +7,8 @@ import io.sealstore.tools.files.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,6 +31,17 @@ record CheckpointFiles(Path directory) {
   interface Source {
     byte[] readRange(StoredFile file, long position, int sizeBytes)
         throws IOException, InterruptedException;
+  }
+
+  byte[] readRange(StoredFile file, long position, int sizeBytes) {
+    try (var input = new RandomAccessFile(getPath(file).toFile(), "r")) {
+      byte[] bytes = new byte[sizeBytes];
+      input.seek(position);
+      input.readFully(bytes);
+      return bytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Path getPath(StoredFile file) {

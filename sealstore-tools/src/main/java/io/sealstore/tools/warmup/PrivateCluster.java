@@ -28,7 +28,6 @@ import io.sealstore.server.access.AccessGuard;
 import io.sealstore.server.disk.FileDisk;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreSettings;
@@ -212,18 +211,11 @@ final class PrivateCluster implements AutoCloseable {
         base.reader()
             .withReplayFormat(new ReplayFormat(8, 1 << 12, 75_000, 1 << 9, 1 << 16, 1 << 18))
             .withMemory(new StoreSettings(1 << 20, 4, 512, 2 << 20), Long.MAX_VALUE)
-            .withFiles(
-                new ShardFileSettings(
-                    /* minSaveLogBytes= */ 1 << 20,
-                    /* bufferBytes= */ 1 << 20,
-                    base.reader().files().blockBytes(),
-                    /* stepBytes= */ 32 << 10,
-                    /* minFreeBytes= */ 0))
             .withCheckpoints(
                 new CheckpointSettings(
                     /* minLogBytes= */ 4 << 20,
                     /* maxReplayBytes= */ 4 << 20,
-                    /* chunkBytes= */ 128 << 10,
+                    /* stepBytes= */ 64 << 10,
                     /* minBytesPerSecond= */ 16 << 20,
                     base.reader().checkpoints().takeoverDelayNanos(),
                     /* minTrimDelayNanos= */ MILLISECONDS.toNanos(100)));

@@ -4,8 +4,11 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
+import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
+import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.format.EntryKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,40 +16,63 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * For each bucket, the released checkpoint with the highest start, and the tables from which replay
- * can start (rule 11). The order in which manifests are added does not matter, so all readers that
- * know the same manifests agree.
+ * For each bucket, the first manifest of the highest generation, and the tables from which replay
+ * can start (rule 11). In generation 0, which older formats wrote, the highest start wins. The
+ * order in which manifests are added does not matter, so all readers that know the same manifests
+ * agree.
  */
 final class CheckpointCatalog {
-  private static final int ANCHOR_VERSION = 2;
+  private static final int ANCHOR_VERSION = 3;
 
-  /** A manifest and its position. */
-  public record Checkpoint(ManifestHeader header, long epoch, long offset) {
+  /** A manifest and its position. In generation 0 it has chunks in the log instead of files. */
+  public record Checkpoint(FileManifest manifest, long epoch, long offset) {
     /** The empty state before the first entry. */
     static final Checkpoint NONE =
-        new Checkpoint(new ManifestHeader(BucketRange.ALL, 0, 0, 0), 0, 0);
+        new ChunkCheckpoint(new ManifestHeader(BucketRange.ALL, 0, 0, 0), 0, 0).toCheckpoint();
+
+    long getGeneration() {
+      return manifest.generation();
+    }
+
+    boolean hasChunks() {
+      return getGeneration() == 0;
+    }
 
     long getStartOffset() {
-      return header.startOffset();
+      return manifest.header().startOffset();
+    }
+
+    LogPoint getStart() {
+      return new LogPoint(getStartOffset(), manifest.header().startLogBytes());
     }
 
     ChunkHeader getChunkHeader() {
-      return new ChunkHeader(header.buckets(), header.startOffset());
+      return new ChunkHeader(manifest.header().buckets(), getStartOffset());
+    }
+  }
+
+  /** A checkpoint in an anchor of version 1 or 2. */
+  public record ChunkCheckpoint(ManifestHeader header, long epoch, long offset) {
+    Checkpoint toCheckpoint() {
+      return new Checkpoint(new FileManifest(header, 0, false, List.of()), epoch, offset);
     }
   }
 
   /** The catalog as storage nodes keep it. */
   public record AnchorContents(int version, List<Checkpoint> tables, List<Checkpoint> slices) {}
 
+  /** An anchor of version 2, which knows no files. */
+  public record AnchorVersion2(
+      int version, List<ChunkCheckpoint> tables, List<ChunkCheckpoint> slices) {}
+
   /** An anchor of version 1, in which every checkpoint has both tables and records. */
-  public record AnchorVersion1(int version, List<Checkpoint> checkpoints) {}
+  public record AnchorVersion1(int version, List<ChunkCheckpoint> checkpoints) {}
 
   /** Adjacent buckets that have the same best checkpoint. */
   record Source(BucketRange buckets, Checkpoint checkpoint) {
@@ -56,7 +82,8 @@ final class CheckpointCatalog {
   }
 
   private static final Comparator<Checkpoint> RANK =
-      Comparator.comparingLong(Checkpoint::getStartOffset)
+      Comparator.comparingLong(Checkpoint::getGeneration)
+          .thenComparingLong(checkpoint -> checkpoint.hasChunks() ? checkpoint.getStartOffset() : 0)
           .thenComparingLong(checkpoint -> -checkpoint.offset());
 
   private final Checkpoint[] bestByBucket = new Checkpoint[BucketRange.BUCKET_COUNT];
@@ -65,6 +92,7 @@ final class CheckpointCatalog {
   private final NavigableMap<Long, Checkpoint> tablesByStart = new TreeMap<>();
 
   private List<Source> sources = List.of(new Source(BucketRange.ALL, Checkpoint.NONE));
+  private long anchorOffset;
 
   CheckpointCatalog() {
     Arrays.fill(bestByBucket, Checkpoint.NONE);
@@ -72,9 +100,16 @@ final class CheckpointCatalog {
   }
 
   void addManifest(long epoch, long offset, byte[] entry) {
-    var checkpoint = new Checkpoint(CheckpointEntries.decodeManifestHeader(entry), epoch, offset);
-    boolean hasTables = EntryKind.of(entry) == EntryKind.CHECKPOINT_MANIFEST;
-    addCheckpoints(hasTables ? List.of(checkpoint) : List.of(), List.of(checkpoint));
+    if (EntryKind.of(entry) == EntryKind.FILE_MANIFEST) {
+      FileManifest manifest = CheckpointEntries.decodeManifest(entry);
+      List<Checkpoint> added = List.of(new Checkpoint(manifest, epoch, offset));
+      addCheckpoints(manifest.holdsTables() ? added : List.of(), added);
+    } else {
+      ManifestHeader header = CheckpointEntries.decodeManifestHeader(entry);
+      List<Checkpoint> added = List.of(new ChunkCheckpoint(header, epoch, offset).toCheckpoint());
+      addCheckpoints(
+          EntryKind.of(entry) == EntryKind.CHECKPOINT_MANIFEST ? added : List.of(), added);
+    }
   }
 
   void addAnchor(byte[] anchor) {
@@ -82,8 +117,13 @@ final class CheckpointCatalog {
     switch (version) {
       case 1 -> {
         List<Checkpoint> checkpoints =
-            RecordCodec.decode(AnchorVersion1.class, anchor).checkpoints();
+            convertCheckpoints(RecordCodec.decode(AnchorVersion1.class, anchor).checkpoints());
         addCheckpoints(checkpoints, checkpoints);
+      }
+      case 2 -> {
+        AnchorVersion2 contents = RecordCodec.decode(AnchorVersion2.class, anchor);
+        addCheckpoints(
+            convertCheckpoints(contents.tables()), convertCheckpoints(contents.slices()));
       }
       case ANCHOR_VERSION -> {
         AnchorContents contents = RecordCodec.decode(AnchorContents.class, anchor);
@@ -101,10 +141,37 @@ final class CheckpointCatalog {
 
   /** Returns the offset of the last manifest in use, or 0. */
   long getAnchorOffset() {
-    return listCheckpoints().stream().mapToLong(Checkpoint::offset).max().orElse(0);
+    return anchorOffset;
   }
 
-  /** Returns the sources that together cover the non-empty range {@code buckets}. */
+  /** Returns the generation of the newest tables. */
+  long getGeneration() {
+    return getNewestTables().getGeneration();
+  }
+
+  /** Returns whether every bucket has the generation of the newest tables. */
+  boolean isComplete() {
+    return listDueSources(BucketRange.ALL).isEmpty();
+  }
+
+  /**
+   * Returns the files in use. A later manifest that wins has a writer that had replayed the tables
+   * of its generation, or for new tables the whole previous generation.
+   */
+  LiveFiles getLiveFiles() {
+    if (getGeneration() == 0) {
+      return LiveFiles.NONE;
+    }
+    return new LiveFiles(
+        isComplete() ? anchorOffset : getNewestTables().getStartOffset(),
+        listCheckpoints().stream()
+            .flatMap(checkpoint -> checkpoint.manifest().files().stream())
+            .map(CheckpointFile::stored)
+            .distinct()
+            .toList());
+  }
+
+  /** Returns the sources that together cover {@code buckets}. */
   List<Source> listSources(BucketRange buckets) {
     List<Source> result = new ArrayList<>();
     for (Source source : sources) {
@@ -117,34 +184,49 @@ final class CheckpointCatalog {
     return result;
   }
 
-  long getStartOffset(int bucket) {
-    return bestByBucket[bucket].getStartOffset();
+  /**
+   * Returns the sources in {@code buckets} that the current generation has yet to replace. Those
+   * that it cannot extend have no checkpoint, and are joined.
+   */
+  List<Source> listDueSources(BucketRange buckets) {
+    List<Source> result = new ArrayList<>();
+    boolean isFull = getNewestTables().manifest().isFull();
+    for (Source source : listSources(buckets)) {
+      if (source.checkpoint().getGeneration() >= getGeneration()) {
+        continue;
+      }
+      if (!isFull && !source.checkpoint().hasChunks()) {
+        result.add(source);
+        continue;
+      }
+      int from = source.buckets().from();
+      if (!result.isEmpty()
+          && result.getLast().checkpoint().hasChunks()
+          && result.getLast().buckets().to() == from) {
+        from = result.removeLast().buckets().from();
+      }
+      result.add(new Source(new BucketRange(from, source.buckets().to()), Checkpoint.NONE));
+    }
+    return result;
   }
 
   /** Returns the newest tables that start no later than any source of {@code buckets}. */
   Checkpoint getBase(BucketRange buckets) {
-    return Objects.requireNonNull(tablesByStart.floorEntry(getLowestStartOffset(buckets)))
-        .getValue();
-  }
-
-  /**
-   * Returns the tables to which the base of all buckets moves next, or the base if it is the
-   * newest.
-   */
-  Checkpoint getNextBase() {
-    var next = tablesByStart.higherEntry(getLowestStartOffset(BucketRange.ALL));
-    return next == null ? getNewestTables() : next.getValue();
+    long startOffset =
+        listSources(buckets).stream().mapToLong(Source::getStartOffset).min().orElseThrow();
+    return Objects.requireNonNull(tablesByStart.floorEntry(startOffset)).getValue();
   }
 
   Checkpoint getNewestTables() {
     return tablesByStart.lastEntry().getValue();
   }
 
-  /** Returns whether the checkpoint with {@code header} would add nothing to the catalog. */
-  boolean supersedes(ChunkHeader header) {
-    long startOffset =
-        header.hasOnlyTables() ? tablesByStart.lastKey() : getLowestStartOffset(header.buckets());
-    return startOffset >= header.startOffset();
+  /** Returns whether another manifest would outrank {@code plan} in any of its buckets. */
+  boolean supersedes(FileManifest plan) {
+    return plan.holdsTables()
+        ? getGeneration() >= plan.generation()
+        : listSources(plan.header().buckets()).stream()
+            .anyMatch(source -> source.checkpoint().getGeneration() >= plan.generation());
   }
 
   /** Returns the first offset that a restore of {@code buckets} has to replay. */
@@ -156,32 +238,26 @@ final class CheckpointCatalog {
     return Stream.concat(listTables().stream(), listSlices().stream()).toList();
   }
 
-  Set<ChunkHeader> listChunkHeaders() {
-    return listCheckpoints().stream().map(Checkpoint::getChunkHeader).collect(Collectors.toSet());
-  }
-
   private List<Checkpoint> listTables() {
-    return List.copyOf(tablesByStart.tailMap(0L, false).values());
+    return tablesByStart.values().stream().filter(tables -> tables.offset() > 0).toList();
   }
 
   private List<Checkpoint> listSlices() {
     return sources.stream()
         .map(Source::checkpoint)
-        .filter(checkpoint -> !checkpoint.equals(Checkpoint.NONE))
+        .filter(checkpoint -> checkpoint.offset() > 0)
         .distinct()
         .toList();
   }
 
-  private long getLowestStartOffset(BucketRange buckets) {
-    return listSources(buckets).stream().mapToLong(Source::getStartOffset).min().orElseThrow();
+  private static List<Checkpoint> convertCheckpoints(List<ChunkCheckpoint> checkpoints) {
+    return checkpoints.stream().map(ChunkCheckpoint::toCheckpoint).toList();
   }
 
   private void addCheckpoints(List<Checkpoint> tables, List<Checkpoint> slices) {
-    for (Checkpoint checkpoint : tables) {
-      tablesByStart.merge(checkpoint.getStartOffset(), checkpoint, BinaryOperator.maxBy(RANK));
-    }
+    tables.forEach(this::addTables);
     for (Checkpoint checkpoint : slices) {
-      BucketRange buckets = checkpoint.header().buckets();
+      BucketRange buckets = checkpoint.manifest().header().buckets();
       for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
         if (RANK.compare(checkpoint, bestByBucket[bucket]) > 0) {
           bestByBucket[bucket] = checkpoint;
@@ -197,5 +273,19 @@ final class CheckpointCatalog {
       }
     }
     tablesByStart.headMap(getBase(BucketRange.ALL).getStartOffset()).clear();
+    anchorOffset = listCheckpoints().stream().mapToLong(Checkpoint::offset).max().orElse(0);
+  }
+
+  /** Keeps one checkpoint per start, and above generation 0 only the first of each generation. */
+  private void addTables(Checkpoint added) {
+    if (!added.hasChunks()) {
+      Predicate<Checkpoint> isRival = tables -> tables.getGeneration() == added.getGeneration();
+      if (tablesByStart.values().stream()
+          .anyMatch(isRival.and(rival -> RANK.compare(rival, added) >= 0))) {
+        return;
+      }
+      tablesByStart.values().removeIf(isRival);
+    }
+    tablesByStart.merge(added.getStartOffset(), added, BinaryOperator.maxBy(RANK));
   }
 }

@@ -10,8 +10,8 @@ import io.sealstore.transaction.format.EntryKind;
 import java.nio.ByteBuffer;
 
 /**
- * The entries of a checkpoint. Every reader replays their small headers. Their fragments have tags
- * above the buckets, so only a restore fetches them.
+ * The entries of checkpoints. Those of older formats have chunks, whose fragments have tags above
+ * the buckets, so that only a restore fetches them.
  */
 public final class CheckpointEntries {
   private static final int FIRST_RECORD_TAG = BucketRange.BUCKET_COUNT;
@@ -48,6 +48,9 @@ public final class CheckpointEntries {
    */
   public static ManifestHeader decodeManifestHeader(byte[] entry) {
     EntryKind kind = EntryKind.of(entry);
+    if (kind == EntryKind.FILE_MANIFEST) {
+      return decodeManifest(entry).header();
+    }
     if (!kind.isManifest()) {
       throw new MalformedDataException("entryKind=" + kind + " is no manifest");
     }
@@ -90,33 +93,29 @@ public final class CheckpointEntries {
     return EntryKind.CHECKPOINT_REQUEST.allocateEntry(0, 0).array();
   }
 
-  static byte[] encodeTableChunk(ChunkHeader header, ByteBuffer part) {
-    return encodeMetadataEntry(EntryKind.CHECKPOINT_CHUNK, header, part);
+  static byte[] encodeManifest(FileManifest manifest) {
+    byte[] headerBody = RecordCodec.encode(manifest);
+    return EntryKind.FILE_MANIFEST.allocateEntry(headerBody.length, 0).put(headerBody).array();
   }
 
-  /** The remaining bytes of {@code fragments} are whole fragments with their prefixes. */
-  static byte[] encodeRecordChunk(ChunkHeader header, ByteBuffer fragments) {
-    return allocateEntry(EntryKind.CHECKPOINT_CHUNK, header, fragments.remaining())
-        .put(fragments)
-        .array();
-  }
-
-  static byte[] encodeManifest(ManifestHeader header, ChunkList chunks) {
-    EntryKind kind =
-        chunks.tableChunkCount() > 0 ? EntryKind.CHECKPOINT_MANIFEST : EntryKind.SLICE_MANIFEST;
-    return encodeMetadataEntry(kind, header, ByteBuffer.wrap(RecordCodec.encode(chunks)));
-  }
-
-  private static byte[] encodeMetadataEntry(EntryKind kind, Record header, ByteBuffer metadata) {
-    ByteBuffer entry =
-        allocateEntry(kind, header, Entries.FRAGMENT_PREFIX_BYTES + metadata.remaining());
-    Entries.beginFragment(entry, METADATA_TAG, metadata.remaining());
-    return entry.put(metadata).array();
-  }
-
-  private static ByteBuffer allocateEntry(EntryKind kind, Record header, int fragmentBytes) {
-    byte[] headerBody = RecordCodec.encode(header);
-    return kind.allocateEntry(headerBody.length, fragmentBytes).put(headerBody);
+  /**
+   * Decodes an entry of the kind {@code FILE_MANIFEST}.
+   *
+   * @throws MalformedDataException if it is invalid
+   */
+  public static FileManifest decodeManifest(byte[] entry) {
+    FileManifest manifest =
+        decodeRecord(FileManifest.class, EntryKind.FILE_MANIFEST.getHeaderBody(entry));
+    BucketRange buckets = manifest.header().buckets();
+    if (manifest.generation() <= 0
+        || manifest.header().startOffset() <= 0
+        || manifest.files().isEmpty()
+        || (buckets.getBucketCount() == 0
+            && (!manifest.holdsTables() || manifest.files().size() > 1))
+        || !manifest.files().stream().allMatch(file -> file.buckets().contains(buckets))) {
+      throw new MalformedDataException("manifest=" + manifest + " is invalid");
+    }
+    return manifest;
   }
 
   private static <T extends Record> T decodeRecord(Class<T> type, ByteBuffer input) {

@@ -65,6 +65,11 @@ final class CheckpointLocator implements LogTailer.Listener {
     sendRequests(requestId);
   }
 
+  void stopSearch() {
+    scanner.stop();
+    requestId = NO_REQUEST;
+  }
+
   @Override
   public void handleEntry(long epoch, long offset, byte[] entry) {
     if (EntryKind.of(entry).isManifest()) {

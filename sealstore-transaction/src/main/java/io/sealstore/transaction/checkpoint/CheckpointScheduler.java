@@ -1,64 +1,70 @@
 package io.sealstore.transaction.checkpoint;
 
-import static io.sealstore.transaction.checkpoint.CheckpointPace.MAX_REPLAYED_CYCLES;
-import static io.sealstore.transaction.checkpoint.CheckpointPace.TABLE_CHECKPOINTS_PER_CYCLE;
-
+import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.log.client.FilePublisher;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
-import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
-import io.sealstore.transaction.checkpoint.CheckpointStream.Rate;
+import io.sealstore.transaction.checkpoint.CheckpointWriter.Phase;
+import io.sealstore.transaction.checkpoint.SlicePlanner.Slice;
 import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.replay.Replayer;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Decides which checkpoint is next. The replicas of a shard divide its buckets, and each rewrites
- * its part slice by slice, oldest first, at the {@link CheckpointPace}. The tables are the same on
- * every shard, so one reader writes them. A request or full disks remove the pace.
+ * Decides which file this reader writes next. When a checkpoint is due, one reader writes the
+ * tables, which are the same on every shard. Then the replicas of each shard divide its slices. A
+ * request or full disks remove the pace, and make the checkpoint a full one.
  */
 final class CheckpointScheduler {
-  /** A replica that lags by more offsets would write a checkpoint that is already old. */
+  /** A replica that lags by more offsets would write a file that is already old. */
   private static final int MAX_LAG = 4096;
 
-  /** A failure wastes at most one slice of each stream. */
-  private static final int SLICES_PER_STREAM = 16;
+  /** One is copied while the others are audited and uploaded. */
+  private static final int MAX_WRITER_COUNT = 3;
 
-  /** A slice is copied this much faster than the cycle needs, which leaves time for its audit. */
-  private static final double COPY_SPEEDUP = 1.15;
+  /** A takeover waits longer by the time to write and upload the tables at 20 MB/s. */
+  private static final long TAKEOVER_NANOS_PER_BYTE = 50;
 
-  /** A stream that is behind gets faster with its delay, and counts as late above the minimum. */
-  private static final double MIN_LATE_SPEEDUP = 1.025;
+  /** Bounds the burst after a stall. */
+  private static final int MAX_CREDIT_STEPS = 16;
 
-  private static final double SPEEDUP_PER_LATE_CYCLE = 0.2;
-  private static final double MAX_SPEEDUP = 4;
+  /** The buckets that one replica normally writes, or none for the tables. */
+  private static final class Share {
+    final BucketRange buckets;
 
-  /** If the log will fill this share of the disks before its next trim, the slices are late. */
-  private static final double LATE_FILL_SHARE = 0.9;
+    /** The number of readers that come before this one. */
+    final int rank;
 
-  private static final double LATE_DISK_SPEEDUP = 1.2;
+    /** Since when a file has been due without a manifest of another reader. */
+    long dueNanos;
 
-  /** From this share on, gateways refuse more and more commits. */
-  private static final double SLOWDOWN_FILL_SHARE = 0.93;
+    boolean isTakenOver;
+
+    Share(BucketRange buckets, int rank, long nowNanos) {
+      this.buckets = buckets;
+      this.rank = rank;
+      this.dueNanos = nowNanos;
+    }
+  }
 
   private final NodeContext context;
+  private final Environment environment;
   private final CheckpointSettings settings;
   private final BucketRange buckets;
   private final CheckpointCatalog catalog;
@@ -66,23 +72,30 @@ final class CheckpointScheduler {
   private final DiskPressureTracker diskPressure;
   private final StateAuditor auditor;
   private final Supplier<CheckpointedState> currentState;
-  private final LogAppender appender;
   private final Worker compressor;
+  private final LogAppender appender;
+  private final FilePublisher publisher;
   private final ConfirmingAppender discards;
   private final OnDemandTimer stepTimer;
-  private final List<CheckpointStream> streams = new ArrayList<>();
+  private final Metrics.Counter startCounter;
+  private final Metrics.Counter takeoverCounter;
+  private final Metrics.Counter abandonCounter;
+  private final Metrics.Counter writtenBytesCounter;
+  private final List<CheckpointWriter> writers = new ArrayList<>();
 
-  /** The offset of the last chunk of each checkpoint that has one above the base. */
-  private final Map<ChunkHeader, Long> lastChunkOffsets = new HashMap<>();
+  /** That of the tables, and then those of the shard by rank. */
+  private final List<Share> shares = new ArrayList<>();
 
   private CheckpointPace pace;
+  private long checkpointBytes;
   private long requestOffset;
 
-  /** The applied offset since which the disks have needed a checkpoint, if they do. */
-  private long pressureOffset = Long.MAX_VALUE;
+  /** The records that this reader has yet to examine for the current checkpoint. */
+  private double dueBytes;
 
-  /** The highest start of any tables that have a chunk in the log. */
-  private long tablesStartOffset;
+  private double creditBytes;
+  private long creditedNanos;
+  private LogPoint creditedPoint = new LogPoint(0, 0);
 
   CheckpointScheduler(
       NodeContext context,
@@ -92,321 +105,307 @@ final class CheckpointScheduler {
       LogTailer tailer,
       DiskPressureTracker diskPressure,
       StateAuditor auditor,
+      Worker compressor,
       Supplier<CheckpointedState> currentState) {
     this.context = context;
+    this.environment = context.environment();
     this.settings = settings;
     this.buckets = buckets;
     this.catalog = catalog;
     this.tailer = tailer;
     this.diskPressure = diskPressure;
     this.auditor = auditor;
+    this.compressor = compressor;
     this.currentState = currentState;
     this.appender = new LogAppender(context);
-    this.compressor = context.environment().createWorker("compressor");
+    this.publisher = new FilePublisher(context, appender);
     this.discards = new ConfirmingAppender(appender);
-    this.stepTimer = new OnDemandTimer(context.environment(), this::runStep);
-    this.pace =
-        CheckpointPace.create(settings, 0, 1, diskPressure.getBudget(), /* isFirstCycle= */ true);
-    Metrics metrics = context.environment().getMetrics();
+    this.stepTimer = new OnDemandTimer(environment, this::runStep);
+    this.pace = CheckpointPace.create(settings, 0, diskPressure.getBudget());
+    Metrics metrics = environment.getMetrics();
+    this.startCounter = metrics.getCounter("checkpoint_starts", "Slices and tables started");
+    this.takeoverCounter =
+        metrics.getCounter("checkpoint_takeovers", "Files started for another reader");
+    this.abandonCounter =
+        metrics.getCounter("checkpoint_abandons", "Files given up before their manifest");
+    this.writtenBytesCounter =
+        metrics.getCounter("checkpoint_written_bytes", "Size of the uploaded files");
     metrics.setGauge(
-        "checkpoint_bytes",
-        "Expected size of one cycle's checkpoints",
-        () -> pace.checkpointBytes());
+        "checkpoint_bytes", "Size of a full checkpoint before compression", () -> checkpointBytes);
     metrics.setGauge(
         "checkpoint_interval_bytes",
-        "Growth of the log during one cycle of checkpoints",
-        () -> (long) Math.min(pace.cycleLogBytes(), pace.cycleDiskBytes()));
-    metrics.setGauge(
-        "checkpoint_pending_chunks",
-        "Chunks that are appended but not replayed",
-        () -> streams.stream().mapToLong(CheckpointStream::getPendingCount).sum());
-    createStreams();
-    context.topologies().addListener(this::createStreams);
+        "Growth of the log between two checkpoints",
+        () -> (long) Math.min(pace.intervalLogBytes(), pace.intervalDiskBytes()));
+    createShares();
+    context.topologies().addListener(this::createShares);
   }
 
   void handleRequest(long offset) {
     requestOffset = Math.max(requestOffset, offset);
   }
 
-  long getRequestOffset() {
-    return requestOffset;
-  }
-
-  /** Returns the last chunk of each checkpoint that has one above the base. */
-  List<Checkpoints.LastChunk> listLastChunks() {
-    return lastChunkOffsets.entrySet().stream()
-        .map(entry -> new Checkpoints.LastChunk(entry.getKey(), entry.getValue()))
-        .toList();
-  }
-
-  /** Notes a chunk that this reader may have replayed before its restart. */
-  void recordChunk(ChunkHeader header, long offset) {
-    lastChunkOffsets.put(header, offset);
-    if (header.hasOnlyTables()) {
-      tablesStartOffset = Math.max(tablesStartOffset, header.startOffset());
-    }
-  }
-
   void handlePartDiscard() {
     discards.cancelAppends();
   }
 
-  void handleChunk(long epoch, long offset, ChunkHeader header) {
-    recordChunk(header, offset);
-    var point = new LogPoint(offset, currentState.get().replayer().getLogBytes());
-    streams.forEach(stream -> stream.handleChunk(epoch, header, point, pace));
-  }
-
-  /** The catalog must already contain the manifest. */
-  void handleManifest(long epoch, long offset, BucketRange covered) {
-    streams.forEach(stream -> stream.handleManifest(epoch, offset, covered, catalog));
-  }
-
-  /** Starts the checkpoints that are due. The state must be readable at its applied offset. */
-  void checkSchedule() {
-    LogPoint now = getAppliedPoint();
-    appender.recordAppliedOffset(now.offset());
-    long shardBytes =
-        currentState.get().estimateCycleBytes(buckets, context.getTopology().shardCount());
-    // A reader that is catching up would report the size of an old state.
-    context.health().checkpointBytes = context.health().isReaderServing ? 1 + shardBytes : 0;
-    long checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
-    pace =
-        CheckpointPace.create(
-            settings,
-            checkpointBytes,
-            getCompressionRatio(),
-            diskPressure.getBudget(),
-            /* isFirstCycle= */ catalog.getBase(BucketRange.ALL).equals(Checkpoint.NONE));
-    long baseStartOffset = catalog.getBase(BucketRange.ALL).getStartOffset();
-    lastChunkOffsets.values().removeIf(offset -> offset <= baseStartOffset);
-    pressureOffset =
-        diskPressure.needsCheckpoint() ? Math.min(pressureOffset, now.offset()) : Long.MAX_VALUE;
-    boolean isUrgent = requestOffset > baseStartOffset || diskPressure.needsCheckpoint();
-    double fillShare = isUrgent || !isPaced() ? 0 : forecastFillShare(now);
-
-    double slowdown =
-        Math.clamp((fillShare - SLOWDOWN_FILL_SHARE) / (1 - SLOWDOWN_FILL_SHARE), 0, 1);
-    context.health().slowdownPercent = (int) (100 * slowdown);
-    // The pace follows the batches, so it rises as far as those are refused.
-    double diskSpeedup =
-        fillShare < LATE_FILL_SHARE
-            ? 1
-            : LATE_DISK_SPEEDUP / Math.max(1 - slowdown, 1 / MAX_SPEEDUP);
-    for (CheckpointStream stream : streams) {
-      if (stream.holdsTables()) {
-        checkTables(stream, now, isUrgent);
-      } else {
-        checkSlices(stream, now, isUrgent || slowdown == 1, diskSpeedup);
+  /** The catalog must already contain {@code manifest}. */
+  void handleManifest(FileManifest manifest) {
+    BucketRange covered = manifest.header().buckets();
+    boolean isOwn = false;
+    for (CheckpointWriter writer : List.copyOf(writers)) {
+      if (catalog.supersedes(writer.getPlan())) {
+        boolean isPublished =
+            writer.getPhase() == Phase.PUBLISHING
+                && writer.getBuckets().equals(covered)
+                && writer.getPlan().header().startOffset() == manifest.header().startOffset();
+        isOwn |= isPublished;
+        abandonCounter.add(isPublished ? 0 : 1);
+        removeWriter(writer);
+      }
+    }
+    for (Share share : shares) {
+      if (manifest.holdsTables() || (!isOwn && share.buckets.overlaps(covered))) {
+        share.dueNanos = environment.getNanoTime();
+        share.isTakenOver = false;
+      }
+    }
+    // No open cursor reads these lists: its writer would have been superseded.
+    if (covered.overlaps(buckets)) {
+      for (CheckpointCatalog.Source source : catalog.listSources(covered)) {
+        if (source.checkpoint().manifest().equals(manifest)) {
+          long snapshot = Position.getSnapshotAt(source.getStartOffset());
+          currentState.get().store().discardDeletedKeys(source.buckets(), snapshot);
+        }
       }
     }
   }
 
+  /** Starts the files that are due. The state must be loaded, and as new as the catalog. */
+  void checkSchedule() {
+    LogPoint now = getAppliedPoint();
+    appender.recordAppliedOffset(now.offset());
+    long shardBytes =
+        currentState.get().estimateCheckpointBytes(buckets, context.getTopology().shardCount());
+    // A reader that is catching up would report the size of an old state.
+    context.health().checkpointBytes = context.health().isReaderServing ? 1 + shardBytes : 0;
+    checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
+    pace = CheckpointPace.create(settings, checkpointBytes, diskPressure.getBudget());
+    context.health().slowdownPercent =
+        catalog.isComplete() || diskPressure.isFull()
+            ? 0
+            : pace.computeSlowdownPercent(catalog.getBase(BucketRange.ALL).getStart(), now);
+    boolean canWrite = canWrite(now);
+    Share tables = shares.getFirst();
+    long tableBytes = currentState.get().replayer().getRowBytes();
+    if (updateTurn(tables, canWrite && needsTables(now), tableBytes) && writers.isEmpty()) {
+      startTables(tables, now);
+    }
+    checkSlices(now, canWrite);
+  }
+
   boolean isLimitedByDisks() {
-    return pace.cycleDiskBytes() < pace.cycleLogBytes();
+    return pace.isLimitedByDisks();
   }
 
   void stopWriting() {
-    streams.forEach(CheckpointStream::stopWriting);
+    abandonCounter.add(writers.size());
+    List.copyOf(writers).forEach(this::removeWriter);
     discards.cancelAppends();
   }
 
-  private void checkTables(CheckpointStream stream, LogPoint now, boolean isUrgent) {
-    double period = 1.0 / TABLE_CHECKPOINTS_PER_CYCLE;
-    double age = pace.computeAge(catalog.getNewestTables(), now);
-    double speedup = computeSpeedup(age + period);
-    if (catalog.getBase(BucketRange.ALL).equals(catalog.getNewestTables())) {
-      age += pace.computeFirstCycleLead();
+  private boolean canWrite(LogPoint now) {
+    Layout layout = context.layouts().getLayout();
+    // Checkpoints of an older format, which a generation would outrank, are in earlier epochs.
+    boolean isCurrent =
+        layout.isBootstrapped()
+            && now.offset() + 1 >= layout.startOffset()
+            && (diskPressure.isFull()
+                ? context.health().isReaderServing
+                : tailer.getLag() <= MAX_LAG);
+    // If no checkpoint would end a full disk, its remaining space is left to deletes.
+    return isCurrent && (isUrgent() || !diskPressure.isFull());
+  }
+
+  private boolean isUrgent() {
+    return requestOffset > catalog.getBase(BucketRange.ALL).getStartOffset()
+        || diskPressure.needsCheckpoint();
+  }
+
+  /** On full disks, checkpoints repeat until nothing is left to free. */
+  private boolean needsTables(LogPoint now) {
+    if (!catalog.isComplete()) {
+      return false;
     }
-    long tableBytes = currentState.get().replayer().getRowBytes();
-    stream.setRate(
-        createRate(tableBytes / period, speedup, isRestoreLate(BucketRange.ALL, now), isUrgent));
-    boolean isDue = isUrgent ? needsNewTables(now) : isPaced() && age >= period;
-    if (updateTurn(stream, isDue, now)) {
-      startTables(stream, now);
+    Checkpoint newest = catalog.getNewestTables();
+    boolean hasGrown = now.logBytes() > newest.getStart().logBytes();
+    return requestOffset > newest.getStartOffset()
+        || (diskPressure.needsCheckpoint() && (hasGrown || !newest.manifest().isFull()))
+        || (hasGrown && pace.countIntervals(newest.getStart(), now) >= 1);
+  }
+
+  /** Returns whether this reader should write the next file of {@code share}. */
+  private boolean updateTurn(Share share, boolean isDue, long expectedBytes) {
+    long nowNanos = environment.getNanoTime();
+    if (!isDue) {
+      share.dueNanos = nowNanos;
     }
+    long delayNanos =
+        share.rank * (settings.takeoverDelayNanos() + expectedBytes * TAKEOVER_NANOS_PER_BYTE);
+    share.isTakenOver = isDue && (share.isTakenOver || nowNanos - share.dueNanos >= delayNanos);
+    return share.isTakenOver;
   }
 
   /** Rule 14: a restore replays no part from before the start of the tables. */
-  private void startTables(CheckpointStream stream, LogPoint now) {
-    Replayer replayer = currentState.get().replayer();
-    if (!replayer.hasParts()) {
-      stream.startWriting(BucketRange.NONE, now, new TableChunks(replayer.takeSnapshot()));
-      stepTimer.arm(0);
+  private void startTables(Share share, LogPoint now) {
+    CheckpointedState state = currentState.get();
+    if (!state.replayer().hasParts()) {
+      Checkpoint previous = catalog.getNewestTables();
+      boolean isFull = requestOffset > previous.getStartOffset() || diskPressure.needsCheckpoint();
+      // The log before a full checkpoint is trimmed at once, and its values must be erased.
+      long firstVerdictOffset = 1 + (isFull ? now.offset() : previous.getStartOffset());
+      var plan =
+          new FileManifest(
+              createHeader(BucketRange.NONE, now), catalog.getGeneration() + 1, isFull, List.of());
+      addWriter(share, plan, new TableCopy(state, firstVerdictOffset));
     } else if (discards.getPendingCount() == 0) {
       discards.startAppend(BatchEntry.encodePartDiscard(), (_, _) -> {});
     }
   }
 
-  /** A slice is rewritten only if the trim gains by it: if tables have started after it. */
-  private void checkSlices(
-      CheckpointStream stream, LogPoint now, boolean isUrgent, double diskSpeedup) {
+  /** A reader writes its own share first. It takes over another from the opposite end. */
+  private void checkSlices(LogPoint now, boolean canWrite) {
     CheckpointedState state = currentState.get();
-    BucketRange range = stream.getBuckets();
-    long rangeBytes = state.estimateRecordBytes(range);
-
-    double speedup =
-        Math.max(diskSpeedup, computeSpeedup(pace.computeAge(catalog.getBase(range), now)));
-    boolean isLate = diskSpeedup > 1 || isRestoreLate(range, now);
-    stream.setRate(createRate((double) rangeBytes, speedup, isLate, isUrgent));
-    List<Source> sources = catalog.listSources(range);
-    Comparator<Source> byStart = Comparator.comparingLong(Source::getStartOffset);
-    Source oldest = sources.stream().min(byStart).orElseThrow();
-    Source newest = sources.stream().max(byStart).orElseThrow();
-    long completeStartOffset = catalog.getNewestTables().getStartOffset();
-    long targetOffset =
-        isUrgent ? completeStartOffset : Math.max(completeStartOffset, tablesStartOffset);
-    boolean isDue = oldest.getStartOffset() < targetOffset;
-    if (isUrgent) {
-      isDue &= !needsNewTables(now);
-    } else {
-      double share = (1.0 + state.estimateRecordBytes(newest.buckets())) / (1.0 + rangeBytes);
-      boolean isFirst = newest.checkpoint().equals(Checkpoint.NONE);
-      isDue &=
-          isPaced() && (isFirst || pace.computeAge(newest.checkpoint(), now) * speedup >= share);
-    }
-    if (updateTurn(stream, isDue, now)) {
-      var slice = selectSlice(oldest.buckets().from(), range, rangeBytes, targetOffset);
-      stream.startWriting(slice, now, new RecordChunks(state.store().openVerifyingCursor(slice)));
-      stepTimer.arm(0);
-    }
-  }
-
-  private BucketRange selectSlice(int from, BucketRange range, long rangeBytes, long targetOffset) {
-    // Only a trim frees abandoned chunks, so each failure must waste less than the one before it.
-    long sliceCount = SLICES_PER_STREAM * (1 + countAbandonedSlices(range));
-    long remainingBytes = Math.max(rangeBytes / sliceCount, (long) settings.getStepBytes());
-    int to = from;
-    for (; to < range.to() && catalog.getStartOffset(to) < targetOffset; to++) {
-      long bucketBytes = currentState.get().estimateBucketBytes(to);
-      // A last slice of only empty buckets would delay the trim by the share of the one before it.
-      if (remainingBytes <= 0 && bucketBytes > 0) {
-        break;
+    dueBytes = 0;
+    for (Share share : shares.subList(1, shares.size())) {
+      List<CheckpointCatalog.Source> sources =
+          canWrite ? catalog.listDueSources(share.buckets) : List.of();
+      // The owner is slow rather than down if it keeps the same pace as this reader.
+      boolean isWaiting = share.rank > 0 && !share.isTakenOver && dueBytes > 0;
+      if (!updateTurn(share, !sources.isEmpty(), /* expectedBytes= */ 0) || isWaiting) {
+        share.isTakenOver = false;
+        continue;
       }
-      remainingBytes -= bucketBytes;
+      dueBytes +=
+          1 + sources.stream().mapToLong(each -> state.estimateRecordBytes(each.buckets())).sum();
+      if (canAddWriter()) {
+        List<Slice> slices =
+            new SlicePlanner(settings, catalog, state, buckets).listSlices(share.buckets);
+        (share.rank % 2 == 0 ? slices : slices.reversed())
+            .stream()
+                .filter(slice ->
+                    writers.stream().noneMatch(each -> each.getBuckets().overlaps(slice.buckets())))
+                .findFirst()
+                .ifPresent(slice -> startSlice(share, slice, now));
+      }
     }
-    return new BucketRange(from, to);
   }
 
-  /** Counts those since the newest tables, where a complete slice is still in use. */
-  private long countAbandonedSlices(BucketRange range) {
-    long tablesOffset = catalog.getNewestTables().getStartOffset();
-    Set<ChunkHeader> completeHeaders = catalog.listChunkHeaders();
-    return lastChunkOffsets.keySet().stream()
-        .filter(header ->
-            header.startOffset() >= tablesOffset
-                && range.overlaps(header.buckets())
-                && !completeHeaders.contains(header))
-        .count();
+  /** Only a complete checkpoint frees an abandoned upload, so full disks risk one at a time. */
+  private boolean canAddWriter() {
+    return writers.size() < (diskPressure.isFull() ? 1 : MAX_WRITER_COUNT)
+        && writers.stream().noneMatch(writer -> writer.getPhase() == Phase.COPYING);
   }
 
-  /**
-   * The reserve holds every record once. So an unpaced cycle starts with recent tables, after which
-   * its trim frees nearly all of the log. It keeps them, or continuing deletes would restart it
-   * forever. On full disks, cycles repeat until nothing is left to free.
-   */
-  private boolean needsNewTables(LogPoint now) {
-    Checkpoint newest = catalog.getNewestTables();
-    if (requestOffset > newest.getStartOffset()) {
-      // A new cycle frees nothing before its end, so short disks first finish the current one.
-      return diskPressure.isFull()
-          || catalog.getBase(BucketRange.ALL).equals(newest)
-          || diskPressure.getBudget().headroomBytes() / 2 >= pace.checkpointBytes();
+  private void startSlice(Share share, Slice slice, LogPoint now) {
+    var plan =
+        new FileManifest(
+            createHeader(slice.buckets(), now),
+            catalog.getGeneration(),
+            /* isFull= */ false,
+            slice.baseLayers());
+    addWriter(
+        share,
+        plan,
+        new SliceCopy(currentState.get().store(), slice.buckets(), slice.baseSnapshot()));
+  }
+
+  private static ManifestHeader createHeader(BucketRange range, LogPoint start) {
+    return new ManifestHeader(range, start.offset(), start.logBytes(), /* sizeBytes= */ 0);
+  }
+
+  private void addWriter(Share share, FileManifest plan, FileCopy copy) {
+    if (writers.isEmpty()) {
+      creditedNanos = environment.getNanoTime();
+      creditedPoint = getAppliedPoint();
     }
-    if (!diskPressure.needsCheckpoint()) {
-      return false;
-    }
-    long growthBytes = now.logBytes() - newest.header().startLogBytes();
-    return catalog.getBase(BucketRange.ALL).equals(newest)
-        ? growthBytes > 0 || !catalog.listChunkHeaders().containsAll(lastChunkOffsets.keySet())
-        : newest.getStartOffset() < pressureOffset
-            && growthBytes > pace.checkpointBytes() / SLICES_PER_STREAM;
+    LongConsumer onProgress =
+        visitedBytes -> {
+          creditBytes -= visitedBytes;
+          stepTimer.arm(0);
+        };
+    writers.add(new CheckpointWriter(compressor, settings, plan, copy, onProgress));
+    startCounter.increment();
+    takeoverCounter.add(share.rank > 0 ? 1 : 0);
+    stepTimer.arm(0);
   }
 
-  /** On full disks, a reader that has yet to replay a manifest must not write that slice again. */
-  private boolean updateTurn(CheckpointStream stream, boolean isDue, LogPoint now) {
-    boolean isFull = diskPressure.isFull();
-    boolean isCurrent = isFull ? context.health().isReaderServing : tailer.getLag() <= MAX_LAG;
-    long requiredOffset = now.offset() + (isFull ? tailer.getLag() : 0);
-    return stream.updateTurn(isDue && isCurrent, now.offset(), requiredOffset);
-  }
-
-  /** If no checkpoint would end a full disk, its remaining space is left to deletes. */
-  private boolean isPaced() {
-    return !diskPressure.isFull();
-  }
-
-  /** A slice is a range of hashes, so the last ones that this reader wrote are a fair sample. */
-  private double getCompressionRatio() {
-    return streams.stream()
-        .filter(stream -> !stream.holdsTables())
-        .flatMapToDouble(stream -> stream.getCompressionRatio().stream())
-        .max()
-        .orElse(1);
-  }
-
-  /** Returns the share of the disks' capacity that the log will fill at its next trim. */
-  private double forecastFillShare(LogPoint now) {
-    long tablesOffset = catalog.getNextBase().getStartOffset();
-    int dueBucketCount =
-        catalog.listSources(BucketRange.ALL).stream()
-            .filter(source -> source.getStartOffset() < tablesOffset)
-            .mapToInt(source -> source.buckets().getBucketCount())
-            .sum();
-    return pace.forecastFillShare(
-        catalog.getBase(BucketRange.ALL),
-        now,
-        (double) dueBucketCount / BucketRange.BUCKET_COUNT,
-        diskPressure.getBudget().capacityBytes());
-  }
-
-  private static double computeSpeedup(double replayedCycles) {
-    return Math.clamp(
-        1 + (replayedCycles - MAX_REPLAYED_CYCLES) * SPEEDUP_PER_LATE_CYCLE, 1, MAX_SPEEDUP);
-  }
-
-  /** Returns whether a restore of {@code range} would now replay more than the planned cycles. */
-  private boolean isRestoreLate(BucketRange range, LogPoint now) {
-    return computeSpeedup(pace.computeAge(catalog.getBase(range), now)) > MIN_LATE_SPEEDUP;
-  }
-
-  private Rate createRate(
-      double bytesPerCycle, double speedup, boolean isRestoreLate, boolean isUrgent) {
-    int readerCount = context.getTopology().getNodeIds(Role.READER).size();
-    return new Rate(
-        Math.max(COPY_SPEEDUP, speedup) * bytesPerCycle,
-        (double) settings.minBytesPerSecond() / readerCount,
-        isRestoreLate && speedup > MIN_LATE_SPEEDUP,
-        isUrgent);
+  private void removeWriter(CheckpointWriter writer) {
+    writer.close();
+    writers.remove(writer);
+    stepTimer.arm(0);
   }
 
   private void runStep() {
-    List<CheckpointWriter> copiedWriters = new ArrayList<>();
-    boolean isAuditing = false;
-    for (CheckpointStream stream : streams) {
-      CheckpointWriter writer = stream.getWriter();
-      if (writer != null) {
+    if (writers.isEmpty()) {
+      return;
+    }
+    addCredit();
+    for (CheckpointWriter writer : writers) {
+      if (writer.getPhase() != Phase.COPYING) {
+        continue;
+      }
+      if (creditBytes >= 0 || writer.getPlan().holdsTables()) {
+        writer.continueCopy();
+      } else {
         stepTimer.arm(Timing.STEP_DELAY_NANOS);
-        stream.runStep(getAppliedPoint(), pace);
-        isAuditing |= writer.isAuditing();
-        if (writer.isCopied()) {
-          copiedWriters.add(writer);
-        }
       }
     }
     // A second audit would end the first before its replies have arrived.
-    if (!isAuditing && !copiedWriters.isEmpty()) {
-      startAudit(copiedWriters);
+    if (writers.stream().noneMatch(writer -> writer.getPhase() == Phase.AUDITING)) {
+      startAudit(writers.stream().filter(writer -> writer.getPhase() == Phase.COPIED).toList());
     }
   }
 
-  /** Digests are cumulative, so those after the last copy cover a whole checkpoint. */
-  private void startAudit(List<CheckpointWriter> writers) {
-    if (!writers.stream().allMatch(CheckpointWriter::matchesDigest)) {
-      auditor.reportCorruptRecords();
+  /** Spreads the due records over the log that remains until the checkpoint's deadline. */
+  private void addCredit() {
+    long nowNanos = environment.getNanoTime();
+    LogPoint now = getAppliedPoint();
+    double remainingIntervals =
+        CheckpointPace.DEADLINE_INTERVALS
+            - pace.countIntervals(catalog.getNewestTables().getStart(), now);
+    if (remainingIntervals <= 0 || isUrgent()) {
+      creditBytes = 0;
     } else {
-      writers.forEach(CheckpointWriter::recordAuditStart);
-      auditor.requestAudit(() -> writers.forEach(CheckpointWriter::recordConfirmation));
+      double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
+      double pacedBytes = dueBytes * pace.countIntervals(creditedPoint, now) / remainingIntervals;
+      creditBytes =
+          Math.min(
+              creditBytes + Math.max(idleBytes, pacedBytes),
+              (double) MAX_CREDIT_STEPS * settings.stepBytes());
+    }
+    creditedNanos = nowNanos;
+    creditedPoint = now;
+  }
+
+  /** Digests are cumulative, so those after the last copy cover a whole file. */
+  private void startAudit(List<CheckpointWriter> copiedWriters) {
+    if (!copiedWriters.stream().allMatch(writer -> writer.getCopy().matchesDigest())) {
+      auditor.reportCorruptRecords();
+      return;
+    }
+    for (CheckpointWriter writer : copiedWriters) {
+      if (writer.getCopy().lacksTombstones()) {
+        abandonCounter.increment();
+        removeWriter(writer);
+      } else {
+        writer.recordAuditStart();
+      }
+    }
+    if (!copiedWriters.isEmpty()) {
+      auditor.requestAudit(() -> {
+        copiedWriters.forEach(writer -> writtenBytesCounter.add(writer.publishFile(publisher)));
+        stepTimer.arm(0);
+      });
     }
   }
 
@@ -414,32 +413,19 @@ final class CheckpointScheduler {
     return new LogPoint(tailer.getNextOffset() - 1, currentState.get().replayer().getLogBytes());
   }
 
-  private void createStreams() {
-    stopWriting();
-    streams.clear();
+  private void createShares() {
+    shares.clear();
+    long nowNanos = environment.getNanoTime();
     List<Topology.Node> readers = context.getTopology().getNodes(Role.READER);
-    Topology.Node self = context.getTopology().getNode(context.environment().getSelf().nodeId());
-    addStream(BucketRange.NONE, readers.indexOf(self));
+    Topology.Node self = context.getTopology().getNode(environment.getSelf().nodeId());
+    shares.add(new Share(BucketRange.NONE, readers.indexOf(self), nowNanos));
     List<Topology.Node> replicas =
         readers.stream().filter(node -> node.shard() == self.shard()).toList();
-    int count = Math.min(replicas.size(), buckets.getBucketCount());
-    for (int index = 0; index < count; index++) {
-      int from = buckets.from() + index * buckets.getBucketCount() / count;
-      int to = buckets.from() + (index + 1) * buckets.getBucketCount() / count;
-      addStream(
-          new BucketRange(from, to),
-          Math.floorMod(replicas.indexOf(self) - index, replicas.size()));
+    for (int rank = 0; rank < replicas.size(); rank++) {
+      int index = Math.floorMod(replicas.indexOf(self) - rank, replicas.size());
+      int from = buckets.from() + index * buckets.getBucketCount() / replicas.size();
+      int to = buckets.from() + (index + 1) * buckets.getBucketCount() / replicas.size();
+      shares.add(new Share(new BucketRange(from, to), rank, nowNanos));
     }
-  }
-
-  private void addStream(BucketRange range, int rank) {
-    streams.add(
-        new CheckpointStream(
-            context.environment(),
-            settings,
-            new ConfirmingAppender(appender),
-            compressor,
-            range,
-            rank));
   }
 }

@@ -1,189 +1,151 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.log.client.FilePublisher;
+import io.sealstore.log.client.Publication;
+import io.sealstore.log.client.UploadSource;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Worker;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
-import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import io.sealstore.transaction.file.FileBuilder;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
-import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one checkpoint, chunk by chunk: the replay tables exactly as of the start, or each record
- * of a slice as it is when the cursor reaches it. The manifest follows once every chunk is released
- * and the state has passed its audit (rule 11).
+ * Writes one file of a checkpoint. It is uploaded, and named by a manifest, only after the state
+ * has passed its audit (rule 11).
  */
 final class CheckpointWriter {
-  private enum Phase {
+  /** The steps that may wait for the compressor. */
+  private static final int MAX_PENDING_STEP_COUNT = 4;
+
+  enum Phase {
     COPYING,
+    FINISHING,
+    COPIED,
     AUDITING,
-    CONFIRMED,
-    MANIFEST_APPENDED,
-    CANCELLED
+    PUBLISHING,
+    CLOSED
   }
 
-  private final ConfirmingAppender appender;
   private final Worker compressor;
-  private final LongConsumer onChunkBytes;
-  private final ChunkHeader header;
-  private final long startLogBytes;
-  private final ChunkSource source;
-  private final LongArrayList chunkEpochs = new LongArrayList();
-  private final LongArrayList chunkOffsets = new LongArrayList();
+  private final CheckpointSettings settings;
+  private final FileManifest plan;
+  private final FileCopy copy;
+  private final FileBuilder builder;
+  private final LongConsumer onProgress;
   private Phase phase = Phase.COPYING;
-  private long writtenBytes;
-  private int compressingCount;
-  private boolean isStepRunning;
-
-  // The source's values after the last step. During one, another thread changes them.
-  private long copiedBytes;
-  private boolean hasMoreChunks;
-
-  /** {@code source} must be of the state that has applied the log through {@code start}. */
-  CheckpointWriter(
-      ConfirmingAppender appender,
-      Worker compressor,
-      LongConsumer onChunkBytes,
-      ChunkHeader header,
-      LogPoint start,
-      ChunkSource source) {
-    this.appender = appender;
-    this.compressor = compressor;
-    this.onChunkBytes = onChunkBytes;
-    this.header = header;
-    this.startLogBytes = start.logBytes();
-    this.source = source;
-    this.hasMoreChunks = source.hasMoreChunks();
-  }
-
-  ChunkHeader getHeader() {
-    return header;
-  }
-
-  double computeCompressionRatio() {
-    return Math.min(1, (writtenBytes + 1.0) / (copiedBytes + 1.0));
-  }
-
-  boolean hasMoreChunks() {
-    return hasMoreChunks;
-  }
-
-  boolean isAuditing() {
-    return phase == Phase.AUDITING;
-  }
-
-  /** Returns the chunks that are copied but not yet appended. */
-  int getCompressingCount() {
-    return compressingCount;
-  }
+  private boolean canStartStep = true;
+  private int pendingStepCount;
+  private @Nullable UploadSource upload;
+  private @Nullable Publication publication;
 
   /**
-   * Starts to copy and append chunks of about {@code chunkBytes} before compression, unless an
-   * earlier step still runs. The step ends after {@code maxCallCount} calls of the source, or once
-   * it has exceeded {@code maxBytes}. {@code onCopied} gets its size.
+   * Creates a writer that has yet to run its first step.
+   *
+   * @param plan the manifest without the new file
+   * @param onProgress follows each event of the copy, with the bytes that count towards the pace
    */
-  void startStep(int chunkBytes, int maxCallCount, long maxBytes, LongConsumer onCopied) {
-    if (isStepRunning) {
-      return;
+  CheckpointWriter(
+      Worker compressor,
+      CheckpointSettings settings,
+      FileManifest plan,
+      FileCopy copy,
+      LongConsumer onProgress) {
+    this.compressor = compressor;
+    this.settings = settings;
+    this.plan = plan;
+    this.copy = copy;
+    this.builder = new FileBuilder(plan.header().buckets(), settings.getBlockBytes());
+    this.onProgress = onProgress;
+  }
+
+  FileManifest getPlan() {
+    return plan;
+  }
+
+  BucketRange getBuckets() {
+    return plan.header().buckets();
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  FileCopy getCopy() {
+    return copy;
+  }
+
+  /** Starts a step, unless the earlier ones are not far enough. */
+  void continueCopy() {
+    if (phase == Phase.COPYING && canStartStep && pendingStepCount < MAX_PENDING_STEP_COUNT) {
+      canStartStep = false;
+      pendingStepCount++;
+      copy.startStep(settings.stepBytes(), this::compressStep);
     }
-    isStepRunning = true;
-    long startBytes = copiedBytes;
-    source.submitStep(
-        () -> buildChunks(chunkBytes, maxCallCount, startBytes + maxBytes),
-        plainChunks -> {
-          isStepRunning = false;
-          if (phase != Phase.CANCELLED) {
-            copiedBytes = source.getCopiedBytes();
-            hasMoreChunks = source.hasMoreChunks();
-            onCopied.accept(copiedBytes - startBytes);
-            plainChunks.forEach(this::compressChunk);
-          }
-        });
-  }
-
-  private List<byte[]> buildChunks(int chunkBytes, int maxCallCount, long maxCopiedBytes) {
-    List<byte[]> plainChunks = new ArrayList<>();
-    for (int count = 0;
-        count < maxCallCount && source.hasMoreChunks() && source.getCopiedBytes() <= maxCopiedBytes;
-        count++) {
-      byte[] plainChunk = source.buildChunk(header, chunkBytes);
-      if (plainChunk != null) {
-        plainChunks.add(plainChunk);
-      }
-    }
-    return plainChunks;
-  }
-
-  private void compressChunk(byte[] plainChunk) {
-    int index = chunkOffsets.size();
-    chunkEpochs.addLong(0);
-    chunkOffsets.addLong(0);
-    compressingCount++;
-    compressor.submitTask(() -> {
-      byte[] chunk = ChunkCompression.compressChunk(plainChunk);
-      compressor.postEvent(() -> appendChunk(index, chunk));
-    });
-  }
-
-  void cancelAppends() {
-    phase = Phase.CANCELLED;
-    appender.cancelAppends();
-  }
-
-  /** Appends an empty chunk, which shows the other readers that this writer is only slow. */
-  void writeKeepAlive() {
-    appender.startAppend(
-        CheckpointEntries.encodeRecordChunk(header, ByteBuffer.allocate(0)), (_, _) -> {});
-  }
-
-  /** Returns whether the last chunk is appended, and the audit is next. */
-  boolean isCopied() {
-    return phase == Phase.COPYING && !hasMoreChunks;
-  }
-
-  boolean matchesDigest() {
-    return source.matchesDigest();
   }
 
   void recordAuditStart() {
     phase = Phase.AUDITING;
   }
 
-  void recordConfirmation() {
-    if (phase == Phase.AUDITING) {
-      phase = Phase.CONFIRMED;
+  /** Must follow a successful audit. Returns the size of the upload. */
+  long publishFile(FilePublisher publisher) {
+    if (phase != Phase.AUDITING) {
+      return 0;
     }
-  }
-
-  void appendManifestIfReady() {
-    if (phase != Phase.CONFIRMED || compressingCount > 0 || appender.getPendingCount() > 0) {
-      return;
-    }
-    phase = Phase.MANIFEST_APPENDED;
-    int tableChunkCount = header.hasOnlyTables() ? chunkOffsets.size() : 0;
-    byte[] manifest =
-        CheckpointEntries.encodeManifest(
-            new ManifestHeader(header.buckets(), header.startOffset(), startLogBytes, writtenBytes),
-            new ChunkList(tableChunkCount, chunkEpochs.toLongArray(), chunkOffsets.toLongArray()));
+    phase = Phase.PUBLISHING;
+    UploadSource source = Objects.requireNonNull(upload);
     // The catalog learns of the manifest from the log, like that of every other reader.
-    appender.startAppend(manifest, (_, _) -> {});
+    publication =
+        publisher.publishFiles(
+            plan.header().startOffset(),
+            List.of(source),
+            stored ->
+                CheckpointEntries.encodeManifest(
+                    plan.withFile(builder.describeFile(stored.getFirst()))));
+    return source.sizeBytes();
   }
 
-  private void appendChunk(int index, byte[] chunk) {
-    compressingCount--;
-    if (phase == Phase.CANCELLED) {
+  void close() {
+    phase = Phase.CLOSED;
+    if (publication != null) {
+      publication.close();
+    }
+    compressor.submitTask(builder::close);
+  }
+
+  private void compressStep(FileCopy.Step step) {
+    if (phase != Phase.COPYING) {
       return;
     }
-    writtenBytes += chunk.length;
-    onChunkBytes.accept(chunk.length);
-    appender.startAppend(
-        chunk,
-        (epoch, offset) -> {
-          chunkEpochs.setLong(index, epoch);
-          chunkOffsets.setLong(index, offset);
-        });
+    canStartStep = !step.isLast();
+    compressor.submitTask(() -> {
+      boolean hasMore = step.output().writeTo(builder);
+      compressor.postEvent(() -> handleCompressed(hasMore));
+    });
+    onProgress.accept(step.visitedBytes());
+  }
+
+  private void handleCompressed(boolean hasMore) {
+    pendingStepCount--;
+    if (phase == Phase.COPYING && !hasMore) {
+      phase = Phase.FINISHING;
+      long[] digests = copy.getBucketDigests();
+      compressor.submitTask(() -> {
+        UploadSource finished = builder.finishFile(digests);
+        compressor.postEvent(() -> handleFinished(finished));
+      });
+    }
+    onProgress.accept(0);
+  }
+
+  private void handleFinished(UploadSource finished) {
+    if (phase == Phase.FINISHING) {
+      phase = Phase.COPIED;
+      upload = finished;
+      copy.releaseState();
+      onProgress.accept(0);
+    }
   }
 }

@@ -5,48 +5,50 @@ import io.sealstore.log.NodeHealth;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.EntryFetcher;
+import io.sealstore.log.client.FileReader;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
-import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
+import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.format.EntryKind;
-import io.sealstore.transaction.replay.Replayer;
-import io.sealstore.transaction.store.RecordStore;
+import io.sealstore.transaction.store.PartialStore;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's part in rule 11: it restores its shard, writes checkpoints and trims the log. */
 public final class Checkpoints {
-  /** Receives the single result of a restore. */
+  /** The reader's side of a restore. */
   public interface Listener {
+    /** Makes the store wait for the records of files, which arrive while replay continues. */
+    PartialStore startLoading();
+
     /**
      * Replay continues after {@code appliedOffset}. Records may be newer than that, so no snapshot
      * below {@code firstServedOffset} is consistent. Without a checkpoint, both are 0.
      */
     void handleRestored(long appliedOffset, long firstServedOffset);
 
-    /** A chunk was trimmed. The partly loaded state must be replaced by an empty one. */
+    /** Ends {@link #startLoading}: all records have arrived, and have their writers' digest. */
+    void handleLoaded();
+
+    /** A chunk or file is gone. The partly loaded state must be replaced by an empty one. */
     void handleTrimmed(long trimOffset);
   }
 
-  /** The last chunk that a checkpoint has had so far. */
-  public record LastChunk(ChunkHeader header, long offset) {}
-
-  /** What a reader that restarts from its files no longer replays. */
-  public record SavedState(byte[] anchor, List<LastChunk> lastChunks) {}
-
   private final NodeHealth health;
   private final BucketRange buckets;
+  private final ReleaseTracker releases;
   private final LogTailer tailer;
+  private final StateAuditor auditor;
   private final Listener listener;
   private final CheckpointCatalog catalog = new CheckpointCatalog();
   private final CheckpointLocator locator;
   private final EntryPipeline pipeline;
+  private final FileLoader.Services loadServices;
   private final CheckpointScheduler scheduler;
   private final LogTrimmer trimmer;
   private final CheckpointRequests requests;
@@ -54,9 +56,9 @@ public final class Checkpoints {
   private final Metrics.Counter restoreCounter;
   private final Metrics.Counter restartCounter;
   private @Nullable CheckpointedState state;
-  private boolean isRestoring;
-  private long restoredOffset;
-  private long firstServedOffset;
+  private @Nullable RestorePlan plan;
+  private @Nullable FileLoader fileLoader;
+  private boolean isReplaying;
 
   /** The reader must apply each entry of {@code tailer} before its listener returns. */
   public Checkpoints(
@@ -69,16 +71,26 @@ public final class Checkpoints {
       StateAuditor auditor,
       Listener listener) {
     ChunkCompression.loadLibrary();
+    Environment environment = context.environment();
     this.health = context.health();
     this.buckets = buckets;
+    this.releases = releases;
     this.tailer = tailer;
+    this.auditor = auditor;
     this.listener = listener;
     this.locator =
-        new CheckpointLocator(context, buckets, catalog, releases, fetcher, this::startLoading);
+        new CheckpointLocator(context, buckets, catalog, releases, fetcher, this::loadChunks);
     this.pipeline =
         new EntryPipeline(
-            context, fetcher, settings.chunkBytes(), this::finishRestore, this::abortRestore);
-    var diskPressure = new DiskPressureTracker(context.environment());
+            context, fetcher, settings.stepBytes(), this::loadFiles, this::abortRestore);
+    Worker compressor = environment.createWorker("compressor");
+    this.loadServices =
+        new FileLoader.Services(
+            environment,
+            settings,
+            new FileReader(context),
+            List.of(compressor, environment.createWorker("loader")));
+    var diskPressure = new DiskPressureTracker(environment);
     this.scheduler =
         new CheckpointScheduler(
             context,
@@ -88,94 +100,79 @@ public final class Checkpoints {
             tailer,
             diskPressure,
             auditor,
-            () -> Objects.requireNonNull(state));
+            compressor,
+            this::getState);
     this.trimmer = new LogTrimmer(context, settings, buckets, catalog, releases, diskPressure);
     this.requests = new CheckpointRequests(context);
-    this.checkTimer = new OnDemandTimer(context.environment(), this::runChecks);
-    Metrics metrics = context.environment().getMetrics();
+    this.checkTimer = new OnDemandTimer(environment, this::runChecks);
+    Metrics metrics = environment.getMetrics();
     this.restoreCounter = metrics.getCounter("restore_starts", "Restores from a checkpoint");
     this.restartCounter = metrics.getCounter("restore_restarts", "Restores overtaken by a trim");
+    FileLoader.getLookupCounter(metrics);
     metrics.setGauge(
         "checkpoint_start_offset",
         "Start of the tables from which this shard would replay",
         () -> catalog.getReplayOffset(buckets) - 1);
-    context.environment().scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::runChecks);
+    environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::runChecks);
   }
 
-  /** Loads the empty {@code replayer} and {@code store}. The tailer must be stopped. */
-  public void startRestore(long trimOffset, Replayer replayer, RecordStore store) {
-    if (isRestoring) {
+  /** Loads the empty {@code newState}. The tailer must be stopped. */
+  public void startRestore(long trimOffset, CheckpointedState newState) {
+    if (state != null) {
       throw new IllegalStateException("trimOffset=" + trimOffset + " arrived during a restore");
     }
-    isRestoring = true;
-    state = new CheckpointedState(replayer, store);
-    scheduler.stopWriting();
-    health.checkpointBytes = 0;
+    state = newState;
+    newState.store().trackDeletedKeys();
     locator.startSearch(trimOffset);
-  }
-
-  /**
-   * Continues with a state from the reader's files, in place of a restore. Nothing is written or
-   * trimmed until {@link #handleLoaded}.
-   *
-   * @param savedState a result of {@link #exportState}
-   */
-  public void resumeState(
-      Replayer replayer, RecordStore store, byte[] savedState, long requestOffset) {
-    isRestoring = true;
-    state = new CheckpointedState(replayer, store);
-    SavedState saved = RecordCodec.decode(SavedState.class, savedState);
-    catalog.addAnchor(saved.anchor());
-    saved.lastChunks().forEach(chunk -> scheduler.recordChunk(chunk.header(), chunk.offset()));
-    scheduler.handleRequest(requestOffset);
-    trimmer.handleRequest(requestOffset);
-  }
-
-  /** Declares that the store of {@link #resumeState} holds all records. */
-  public void handleLoaded() {
-    isRestoring = false;
-  }
-
-  public byte[] exportState() {
-    return RecordCodec.encode(new SavedState(catalog.encodeAnchor(), scheduler.listLastChunks()));
-  }
-
-  /**
-   * Returns the offset of the last request for a checkpoint that this reader has replayed, or 0.
-   */
-  public long getRequestOffset() {
-    return scheduler.getRequestOffset();
-  }
-
-  /** Returns an offset that a saved state must have reached, or the next trim may pass it. */
-  public long getRequiredOffset() {
-    return Math.max(getRequestOffset(), catalog.getNewestTables().getStartOffset());
   }
 
   /** Stops using the state until the next {@link #startRestore}. The tailer must be stopped. */
   public void releaseState() {
+    locator.stopSearch();
     pipeline.cancelReads();
+    stopLoading();
     scheduler.stopWriting();
-    isRestoring = false;
+    isReplaying = false;
     state = null;
     health.checkpointBytes = 0;
+    health.slowdownPercent = 0;
+  }
+
+  /** Asks for the partition with {@code partitionHash}, which is not resident. */
+  public void requestPartition(long partitionHash) {
+    Objects.requireNonNull(fileLoader).requestPartition(partitionHash);
+  }
+
+  /** Must be called in every flush. Without {@code mayScan}, only requested partitions load. */
+  public void continueLoading(boolean mayScan) {
+    if (fileLoader == null) {
+      return;
+    }
+    if (!fileLoader.isComplete()) {
+      if (mayScan) {
+        fileLoader.continueScans();
+      }
+    } else if (fileLoader.matchesDigest()) {
+      stopLoading();
+      listener.handleLoaded();
+    } else {
+      auditor.reportCorruptRecords();
+    }
   }
 
   /** Receives every replayed entry that is not an ordinary batch. */
   public void handleEntry(long epoch, long offset, byte[] entry) {
     switch (EntryKind.of(entry)) {
       case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
-      case PAYLOAD_PART, SPLIT_BATCH, TIME_RESET, TIME_IMPORT -> {}
+      case PAYLOAD_PART, SPLIT_BATCH, TIME_RESET, TIME_IMPORT, CHECKPOINT_CHUNK -> {}
       case PART_DISCARD -> {
         scheduler.handlePartDiscard();
         runChecks(); // The next entry may be a part again.
       }
-      case CHECKPOINT_CHUNK ->
-          scheduler.handleChunk(epoch, offset, CheckpointEntries.decodeChunkHeader(entry));
-      case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> {
+      case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> catalog.addManifest(epoch, offset, entry);
+      case FILE_MANIFEST -> {
         catalog.addManifest(epoch, offset, entry);
-        scheduler.handleManifest(
-            epoch, offset, CheckpointEntries.decodeManifestHeader(entry).buckets());
+        scheduler.handleManifest(CheckpointEntries.decodeManifest(entry));
         checkTimer.arm(0);
       }
       case CHECKPOINT_REQUEST -> {
@@ -186,37 +183,70 @@ public final class Checkpoints {
     }
   }
 
+  private CheckpointedState getState() {
+    return Objects.requireNonNull(state);
+  }
+
+  /** Until replay has reached every manifest of the catalog, the records may not be exact. */
   private void runChecks() {
     long appliedOffset = tailer.getNextOffset() - 1;
-    if (state != null && !isRestoring && appliedOffset >= firstServedOffset) {
-      trimmer.checkTrim(scheduler.isLimitedByDisks());
-      scheduler.checkSchedule();
+    if (isReplaying && appliedOffset >= catalog.getAnchorOffset()) {
+      trimmer.checkTrim(appliedOffset, scheduler.isLimitedByDisks());
       requests.checkRequests(appliedOffset);
+      if (fileLoader == null) {
+        scheduler.checkSchedule();
+      }
     }
   }
 
-  private void startLoading() {
-    restoredOffset = catalog.getReplayOffset(buckets) - 1;
-    firstServedOffset = 0;
-    var loader = new CheckpointLoader(pipeline, Objects.requireNonNull(state));
-    if (!loader.startLoading(catalog, buckets)) {
-      finishRestore();
+  private void loadChunks() {
+    plan = RestorePlan.create(catalog, buckets);
+    restoreCounter.add(plan.sources().isEmpty() ? 0 : 1);
+    plan.skipIncludedMutations(getState().store());
+    if (!new ChunkLoader(pipeline, getState().replayer(), getState().store()).startLoading(plan)) {
+      loadFiles();
+    }
+  }
+
+  private void loadFiles() {
+    RestorePlan currentPlan = Objects.requireNonNull(plan);
+    if (currentPlan.listFiles().isEmpty()) {
+      startReplay();
       return;
     }
-    for (Source source : catalog.listSources(buckets)) {
-      firstServedOffset = Math.max(firstServedOffset, source.checkpoint().offset());
-    }
-    restoreCounter.increment();
+    var loadListener =
+        new FileLoader.Listener() {
+          @Override
+          public void handleTablesLoaded() {
+            startReplay();
+          }
+
+          @Override
+          public void handleMissingFile() {
+            abortRestore(releases.getTrimOffset());
+          }
+        };
+    fileLoader =
+        new FileLoader(
+            loadServices, currentPlan, getState(), listener.startLoading(), loadListener);
+    fileLoader.startLoading();
   }
 
-  private void finishRestore() {
-    isRestoring = false;
-    listener.handleRestored(restoredOffset, firstServedOffset);
+  private void startReplay() {
+    RestorePlan currentPlan = Objects.requireNonNull(plan);
+    isReplaying = true;
+    listener.handleRestored(
+        currentPlan.tables().getStartOffset(), currentPlan.getFirstServedOffset());
+  }
+
+  private void stopLoading() {
+    if (fileLoader != null) {
+      fileLoader.stopLoading();
+      fileLoader = null;
+    }
   }
 
   private void abortRestore(long trimOffset) {
-    isRestoring = false;
-    state = null;
     restartCounter.increment();
     listener.handleTrimmed(trimOffset);
   }

@@ -8,16 +8,12 @@ import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.transaction.format.EntryKind;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
- * Replaces each fragment of a chunk by one Zstandard frame, and back. Storage nodes can thus still
- * filter the fragments by tag. Chunks of format version 1 are not compressed.
+ * Decompresses the chunks of format versions 2 and 3, in which each fragment is one Zstandard
+ * frame. Chunks of format version 1 are not compressed.
  */
 final class ChunkCompression {
-  /** Higher levels gain nothing on random values, and take longer. */
-  private static final int LEVEL = -1;
-
   /** Far above a chunk with the largest record, so that a damaged size cannot exhaust the heap. */
   private static final int MAX_PLAIN_BYTES = 16 << 20;
 
@@ -26,30 +22,6 @@ final class ChunkCompression {
   /** Takes 170 ms, for which the first checkpoint would otherwise stop all readers at once. */
   static void loadLibrary() {
     Native.load();
-  }
-
-  static byte[] compressChunk(byte[] chunk) {
-    int maxBytes = 0;
-    for (var fragment = new FragmentCursor(chunk); fragment.advance(); ) {
-      maxBytes += Entries.FRAGMENT_PREFIX_BYTES + (int) Zstd.compressBound(fragment.getSize());
-    }
-    ByteBuffer output = copyHeader(chunk, maxBytes);
-    for (var fragment = new FragmentCursor(chunk); fragment.advance(); ) {
-      int offset = output.position() + Entries.FRAGMENT_PREFIX_BYTES;
-      int size =
-          (int)
-              Zstd.compressByteArray(
-                  output.array(),
-                  offset,
-                  output.limit() - offset,
-                  chunk,
-                  fragment.getOffset(),
-                  fragment.getSize(),
-                  LEVEL);
-      Entries.beginFragment(output, fragment.getTag(), size);
-      output.position(offset + size);
-    }
-    return Arrays.copyOf(output.array(), output.position());
   }
 
   /**

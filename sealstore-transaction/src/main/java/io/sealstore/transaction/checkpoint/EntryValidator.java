@@ -32,6 +32,7 @@ public final class EntryValidator {
           CheckpointEntries.decodeManifestHeader(entry);
           CheckpointEntries.decodeChunkList(entry);
         }
+        case FILE_MANIFEST -> CheckpointEntries.decodeManifest(entry);
         case CHECKPOINT_REQUEST -> {}
       }
       return true;

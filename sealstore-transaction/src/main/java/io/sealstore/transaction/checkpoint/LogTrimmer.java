@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Trims the log below the checkpoints of all buckets (rule 11), after a delay for restores and
- * backups in progress. Every reader does so and repeats it, because {@link Trim} is idempotent. A
- * storage node hears from the readers of one shard only, since the anchor's size and the number of
- * readers both grow with the shard count. If those are down, it copies the trim from its peers.
+ * Trims the log below the checkpoints of all buckets, and lets storage nodes delete replaced files
+ * (rule 11), after a delay for restores and backups in progress. Every reader does so and repeats
+ * it, because {@link Trim} is idempotent. A storage node hears from the readers of one shard only,
+ * since the anchor's size and the number of readers both grow with the shard count. If those are
+ * down, it copies the trim from its peers.
  */
 final class LogTrimmer {
   /** The delay grows by the time to restore one shard at 50 MB/s. */
@@ -28,7 +29,7 @@ final class LogTrimmer {
 
   private static final byte[] NO_ANCHOR = {};
 
-  private record DelayedTrim(long trimOffset, long deadlineNanos) {}
+  private record DelayedTrim(long trimOffset, long anchorOffset, long deadlineNanos) {}
 
   private final NodeContext context;
   private final Environment environment;
@@ -39,12 +40,17 @@ final class LogTrimmer {
   private final DiskPressureTracker diskPressure;
   private final TrimLimits leases;
   private final Queue<DelayedTrim> delayedTrims = new ArrayDeque<>();
-  private long scheduledOffset = Layout.FIRST_OFFSET;
+
   private long trimOffset = Layout.FIRST_OFFSET;
   private long dueOffset = Layout.FIRST_OFFSET;
   private long requestOffset;
+
+  /** The last request whose checkpoint is complete. */
+  private long erasedOffset;
+
   private Trim sentTrim = new Trim(Layout.FIRST_OFFSET, 0, NO_ANCHOR);
-  private long anchoredTablesOffset;
+  private long deletionOffset;
+  private long dueDeletionOffset;
   private long sendNanos;
 
   LogTrimmer(
@@ -69,38 +75,58 @@ final class LogTrimmer {
     requestOffset = Math.max(requestOffset, offset);
   }
 
-  /** On small disks, the space of a delay is better spent on a longer cycle. */
-  void checkTrim(boolean hasSmallDisks) {
+  /**
+   * On small disks, the space of a delay is better spent on a longer interval. Replaced files keep
+   * their delay there, because a restore that loses one starts again.
+   */
+  void checkTrim(long appliedOffset, boolean hasSmallDisks) {
     long nowNanos = environment.getNanoTime();
     long safeOffset = catalog.getReplayOffset(BucketRange.ALL);
-    long tablesOffset = catalog.getNewestTables().offset();
-    // Only new tables or a new base shorten a restore, so other slices are worth no new anchor.
-    boolean isAnchorOld = safeOffset > scheduledOffset || tablesOffset != anchoredTablesOffset;
-    // A catalog that lacks the checkpoints behind an earlier trim would be a useless anchor.
-    if (tablesOffset == 0 || safeOffset < releases.getTrimOffset()) {
+    long anchorOffset = catalog.getAnchorOffset();
+    // A catalog that lacks the checkpoints behind an earlier trim would omit their files.
+    if (safeOffset < releases.getTrimOffset()) {
       return;
     }
-    if (safeOffset > scheduledOffset) {
-      scheduledOffset = safeOffset;
-      delayedTrims.add(new DelayedTrim(safeOffset, nowNanos + computeDelayNanos()));
+    boolean isAnchorOld = anchorOffset != sentTrim.anchorOffset();
+    if (isAnchorOld) {
+      delayedTrims.add(new DelayedTrim(safeOffset, anchorOffset, nowNanos + computeDelayNanos()));
     }
     while (!delayedTrims.isEmpty() && nowNanos - delayedTrims.element().deadlineNanos() >= 0) {
-      dueOffset = Math.max(dueOffset, delayedTrims.remove().trimOffset());
+      DelayedTrim due = delayedTrims.remove();
+      dueOffset = Math.max(dueOffset, due.trimOffset());
+      dueDeletionOffset = Math.max(dueDeletionOffset, due.anchorOffset());
     }
     if (diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
       trimOffset = Math.max(trimOffset, safeOffset);
+      deletionOffset = anchorOffset;
     } else if (hasSmallDisks) {
       dueOffset = Math.max(dueOffset, safeOffset);
-    } else if (safeOffset > requestOffset) {
+    }
+    if (requestOffset > 0 && safeOffset > requestOffset && requestOffset > erasedOffset) {
+      erasedOffset = requestOffset;
       dueOffset = Math.max(dueOffset, requestOffset + 1);
+      dueDeletionOffset = anchorOffset;
     }
     trimOffset = Math.max(trimOffset, leases.limitTrimOffset(dueOffset));
-    if (isAnchorOld) {
-      anchoredTablesOffset = tablesOffset;
-      sendTrim(new Trim(trimOffset, catalog.getAnchorOffset(), catalog.encodeAnchor()));
-    } else if (trimOffset != sentTrim.trimOffset()
+    deletionOffset =
+        Math.max(
+            deletionOffset, Math.min(dueDeletionOffset, leases.limitTrimOffset(dueDeletionOffset)));
+
+    // A storage node counts as repaired only after a list of files that covers the earlier epochs.
+    long epochStartOffset = context.layouts().getLayout().startOffset() - 1;
+    if (isAnchorOld
+        || trimOffset != sentTrim.trimOffset()
+        || deletionOffset != sentTrim.deletionOffset()
+        || (sentTrim.replayedOffset() < epochStartOffset && appliedOffset >= epochStartOffset)
         || nowNanos - sendNanos >= Timing.REFRESH_INTERVAL_NANOS) {
-      sendTrim(new Trim(trimOffset, sentTrim.anchorOffset(), sentTrim.anchor()));
+      sendTrim(
+          new Trim(
+              trimOffset,
+              anchorOffset,
+              isAnchorOld ? catalog.encodeAnchor() : sentTrim.anchor(),
+              isAnchorOld ? catalog.getLiveFiles() : sentTrim.files(),
+              appliedOffset,
+              deletionOffset));
     }
   }
 

@@ -9,8 +9,8 @@ import io.sealstore.transaction.format.MutationSink;
 import java.util.Arrays;
 
 /**
- * A reusable view of a record or tombstone in an array. Buffers and runs have the same encoding, so
- * a sort or merge copies whole records.
+ * A reusable view of a record or tombstone in an array. Buffers and files have the same encoding,
+ * so a merge copies whole records.
  *
  * <pre>
  * record = i64 version, i32 sizeField, u16 keySize, key, body
@@ -21,7 +21,7 @@ import java.util.Arrays;
 final class RecordSlice {
   private static final int SIZE_FIELD = 8;
   private static final int KEY_SIZE = 12;
-  private static final int KEY = 14;
+  static final int KEY = 14;
 
   private byte[] bytes = {};
   private int offset;

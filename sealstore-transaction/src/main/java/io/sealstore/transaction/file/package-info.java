@@ -1,8 +1,4 @@
-/**
- * The files in which a reader caches its shard: immutable sorted runs of records, the replay
- * tables, the verdicts, and the manifest that names them. Methods that use files block, so they run
- * in disk tasks.
- */
+/** The format of checkpoint files: sorted, compressed blocks of records, or of replay tables. */
 @NullMarked
 package io.sealstore.transaction.file;
 

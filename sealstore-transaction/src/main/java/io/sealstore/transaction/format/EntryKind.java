@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 public enum EntryKind {
   /** Transaction records, see {@link BatchEntry}. */
   BATCH,
-  /** A part of a checkpoint. */
+  /** A part of a checkpoint. Only older formats have it, and the two manifests of chunks. */
   CHECKPOINT_CHUNK,
   /** Completes a checkpoint of the replay tables, and of the records of any buckets it names. */
   CHECKPOINT_MANIFEST,
@@ -25,7 +25,9 @@ public enum EntryKind {
   /** Lowers log time to the entry's stamp (rule 13). */
   TIME_RESET,
   /** Adds the {@link TimeHistory} of a backup, during its restore. */
-  TIME_IMPORT;
+  TIME_IMPORT,
+  /** Names the files of the replay tables, or of a range of buckets (rule 11). */
+  FILE_MANIFEST;
 
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;
@@ -67,7 +69,7 @@ public enum EntryKind {
   }
 
   public boolean isManifest() {
-    return this == CHECKPOINT_MANIFEST || this == SLICE_MANIFEST;
+    return this == CHECKPOINT_MANIFEST || this == SLICE_MANIFEST || this == FILE_MANIFEST;
   }
 
   /** Allocates an entry of this kind and returns a buffer that is positioned after the kind. */

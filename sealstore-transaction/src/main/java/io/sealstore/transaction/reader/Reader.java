@@ -4,8 +4,6 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
-import io.sealstore.log.disk.Disk;
-import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
@@ -16,11 +14,11 @@ import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Worker;
+import io.sealstore.transaction.checkpoint.CheckpointedState;
 import io.sealstore.transaction.checkpoint.Checkpoints;
-import io.sealstore.transaction.file.FileSet;
-import io.sealstore.transaction.file.Savepoint;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.PartialStore;
 import io.sealstore.transaction.store.RecordStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +49,7 @@ public final class Reader {
   private final LogTailer tailer;
   private final Checkpoints checkpoints;
   private final ShardLoader loader;
-  private final ShardSaver saver;
+
   private final PurgeScheduler purges;
   private final MemoryReclaimer memory;
   private final MemoryGuard memoryGuard;
@@ -61,7 +59,7 @@ public final class Reader {
   private boolean isServing;
   private long purgeLagMillis;
 
-  public Reader(NodeContext context, Disk disk, ReaderSettings settings) {
+  public Reader(NodeContext context, ReaderSettings settings) {
     this.context = context;
     this.environment = context.environment();
     this.settings = settings;
@@ -95,32 +93,8 @@ public final class Reader {
             tailer,
             auditor,
             listener);
-    var cacheDisk = new CacheDisk(disk);
-    var files =
-        new FileSet(
-            settings.files(),
-            DiskOwner.of(context),
-            shard.buckets(),
-            /* firstFileId= */ environment.getSelf().incarnation());
     this.loader =
-        new ShardLoader(
-            environment,
-            cacheDisk,
-            settings,
-            shard.buckets(),
-            releases,
-            this::createEmptyState,
-            listener);
-    this.saver =
-        new ShardSaver(
-            context,
-            cacheDisk,
-            settings.files(),
-            shard.buckets(),
-            files,
-            releases,
-            checkpoints,
-            () -> state);
+        new ShardLoader(environment, settings, releases, tailer, checkpoints, () -> state);
     addMessageHandlers(retention);
     this.memory =
         new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
@@ -131,9 +105,9 @@ public final class Reader {
             () -> state,
             releases::getTrimOffset,
             listener);
-    environment.addShutdownHandler(this::closeStates);
+    environment.addShutdownHandler(() -> state.close());
     registerGauges(environment.getMetrics());
-    loader.openFiles(files);
+    loadState(Layout.FIRST_OFFSET);
   }
 
   Shard getShard() {
@@ -150,13 +124,8 @@ public final class Reader {
         RenewSnapshot.class, (_, renewal) -> retention.renewSnapshot(renewal.snapshot()));
   }
 
-  private void closeStates() {
-    loader.closeState();
-    state.close();
-  }
-
   private void requestPartition(long partitionHash) {
-    loader.requestPartition(partitionHash);
+    checkpoints.requestPartition(partitionHash);
   }
 
   /** A stopping reader still answers what is in flight, while the gateways turn to others. */
@@ -202,8 +171,7 @@ public final class Reader {
     state.getStore().flushWrites();
     state.getStore().deliverResults();
     tailer.stop();
-    loader.stopLoading();
-    saver.deleteFiles();
+
     checkpoints.releaseState();
     purges.discardPurges();
     state.close();
@@ -213,7 +181,9 @@ public final class Reader {
   }
 
   private void loadState(long trimOffset) {
-    checkpoints.startRestore(trimOffset, state.getReplayer(), state.getStore());
+    checkpoints.startRestore(
+        trimOffset,
+        new CheckpointedState(state.getReplayer(), state.getStore(), state.getHistory()));
   }
 
   private void answerRequests() {
@@ -259,7 +229,7 @@ public final class Reader {
                 tailer.getLag(), context.health().missedWatermark - state.getAppliedOffset() - 1));
     metrics.setGauge(
         "reader_loading",
-        "1 while the reader loads its records from its files",
+        "1 while the reader loads its records from a checkpoint",
         () -> state.isLoaded() ? 0 : 1);
     metrics.setGauge("reader_serving", "1 if the reader answers reads", () -> isServing ? 1 : 0);
     metrics.setGauge(
@@ -305,10 +275,8 @@ public final class Reader {
   }
 
   private final class LogListener
-      implements LogTailer.Listener,
-          Checkpoints.Listener,
-          ShardLoader.Listener,
-          MemoryGuard.Listener {
+      implements LogTailer.Listener, Checkpoints.Listener, MemoryGuard.Listener {
+
     @Override
     public void discardState() {
       Reader.this.discardState();
@@ -323,8 +291,7 @@ public final class Reader {
     public void handleEntry(long epoch, long offset, byte[] entry) {
       EntryKind kind = EntryKind.of(entry);
       if (kind.isBatch()) {
-        state.applyBatch(offset, entry, saver.getBuffer());
-        saver.flushIfFull();
+        state.applyBatch(offset, entry);
         verdicts.publishVerdicts(state.getReplayer(), offset);
       } else {
         state.skipOffset(offset);
@@ -335,9 +302,6 @@ public final class Reader {
       if (kind != EntryKind.BATCH) {
         checkpoints.handleEntry(epoch, offset, entry);
         timeService.handleEntry(epoch, offset);
-      }
-      if (kind == EntryKind.PART_DISCARD) {
-        saver.checkFiles(); // The next entry may be a part again.
       }
     }
 
@@ -354,7 +318,7 @@ public final class Reader {
     @Override
     public void handleTrimmed(long trimOffset) {
       LOG.info(
-          "appliedOffset={} is below trimOffset={}; restoring from a checkpoint",
+          "Restoring from a checkpoint at appliedOffset={} with trimOffset={}",
           state.getAppliedOffset(),
           trimOffset);
       reloadState(trimOffset);
@@ -371,34 +335,14 @@ public final class Reader {
     }
 
     @Override
-    public void handleOpened(ShardState opened, Savepoint savepoint) {
-      LOG.info("Replaying after savedOffset={} while the records load", savepoint.offset());
-      state.close();
-      state = opened;
-      state.resumeAtSavepoint(savepoint);
-      checkpoints.resumeState(
-          state.getReplayer(),
-          state.getStore(),
-          savepoint.checkpointState(),
-          savepoint.requestOffset());
-      saver.resumeFiles(savepoint);
-      tailer.start(savepoint.offset() + 1);
+    public PartialStore startLoading() {
+      return state.startLoading();
     }
 
     @Override
     public void handleLoaded() {
-      LOG.info("Loaded recordCount={} from the reader's files", state.getStore().getRecordCount());
-      checkpoints.handleLoaded();
-    }
-
-    @Override
-    public void handleCorruptRecords() {
-      auditor.reportCorruptRecords();
-    }
-
-    @Override
-    public void handleUnusableFiles() {
-      reloadState(Layout.FIRST_OFFSET);
+      LOG.info("Loaded recordCount={} from the checkpoint", state.getStore().getRecordCount());
+      loader.finishLoading();
     }
   }
 }

@@ -3,7 +3,6 @@ package io.sealstore.transaction.reader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreSettings;
 
@@ -23,7 +22,6 @@ public record ReaderSettings(
     ReplayFormat replayFormat,
     StoreSettings store,
     CheckpointSettings checkpoints,
-    ShardFileSettings files,
     int maxReplyBytes,
     long maxQueuedBytes,
     long snapshotRetentionNanos,
@@ -35,7 +33,6 @@ public record ReaderSettings(
           ReplayFormat.DEFAULT,
           StoreSettings.DEFAULT,
           CheckpointSettings.DEFAULT,
-          ShardFileSettings.DEFAULT,
           4 << 20,
           32 << 20,
           SECONDS.toNanos(60),
@@ -52,7 +49,6 @@ public record ReaderSettings(
         newFormat,
         store,
         checkpoints,
-        files,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,
@@ -66,21 +62,6 @@ public record ReaderSettings(
         replayFormat,
         store,
         newCheckpoints,
-        files,
-        maxReplyBytes,
-        maxQueuedBytes,
-        snapshotRetentionNanos,
-        digestHistorySize,
-        memoryLimitBytes,
-        counterLimitBytes);
-  }
-
-  public ReaderSettings withFiles(ShardFileSettings newFiles) {
-    return new ReaderSettings(
-        replayFormat,
-        store,
-        checkpoints,
-        newFiles,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,
@@ -94,7 +75,6 @@ public record ReaderSettings(
         replayFormat,
         newStore,
         checkpoints,
-        files,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,
@@ -108,7 +88,6 @@ public record ReaderSettings(
         replayFormat,
         store,
         checkpoints,
-        files,
         maxReplyBytes,
         maxQueuedBytes,
         snapshotRetentionNanos,

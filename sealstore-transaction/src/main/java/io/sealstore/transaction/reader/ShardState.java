@@ -5,8 +5,6 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
-import io.sealstore.transaction.file.Savepoint;
-import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.PartialStore;
 import io.sealstore.transaction.store.RecordStore;
@@ -30,7 +28,7 @@ final class ShardState implements AutoCloseable {
   /** The store's tasks write this one. */
   private final long[] recordDigests;
 
-  /** Not null while the records are being loaded from the reader's files. */
+  /** Not null while the records are being loaded from a checkpoint's files. */
   private @Nullable PartialStore partialStore;
 
   private volatile boolean isCorrupt;
@@ -62,17 +60,15 @@ final class ShardState implements AutoCloseable {
     recordAppliedOffset(restoredOffset);
   }
 
-  /** Makes every partition of this empty state wait for its records from the reader's files. */
+  /** Makes every partition wait for its records from a checkpoint's files. */
   PartialStore startLoading() {
     partialStore = new PartialStore(store, storeSettings, buckets);
     return partialStore;
   }
 
-  /** As {@link #finishRestore}, once the tables and verdicts of {@code savepoint} are imported. */
-  void resumeAtSavepoint(Savepoint savepoint) {
-    finishRestore(savepoint.offset(), savepoint.offset());
-    history.setFirstReplayedOffset(savepoint.firstVerdictOffset());
-    history.discardBelow(savepoint.firstClusterOffset());
+  /** Returns the size of the writes that wait for their partitions. */
+  long getDeferredBytes() {
+    return partialStore == null ? 0 : partialStore.getDeferredBytes();
   }
 
   /**
@@ -146,12 +142,10 @@ final class ShardState implements AutoCloseable {
     return Math.min(firstServedSnapshot, getAppliedSnapshot());
   }
 
-  /** {@code copySink} also receives the committed mutations. */
-  void applyBatch(long offset, byte[] entry, @Nullable MutationSink copySink) {
+  void applyBatch(long offset, byte[] entry) {
     checkNextOffset(offset);
     boolean wasFenced = replayer.isFenced();
-    MutationSink sink = partialStore == null ? store : partialStore;
-    replayer.applyBatch(offset, entry, copySink == null ? sink : new CopyingSink(sink, copySink));
+    replayer.applyBatch(offset, entry, partialStore == null ? store : partialStore);
     EntryVerdicts verdicts = replayer.collectVerdicts();
     if (verdicts != null) {
       history.addVerdicts(verdicts);

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.protocol.transaction.EntryVerdicts;
+import io.sealstore.transaction.checkpoint.VerdictArchive;
 import io.sealstore.transaction.file.VerdictPage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The verdicts and counter results of the untrimmed log, as far as this reader has replayed it. A
  * batch of plain commits takes no memory.
  */
-final class VerdictHistory {
+final class VerdictHistory implements VerdictArchive {
   private static final int PAGE_ENTRY_COUNT = 256;
 
   private record StoredVerdicts(EntryVerdicts verdicts, int checksum) {}
@@ -49,8 +50,11 @@ final class VerdictHistory {
     return Math.max(firstOffset, firstReplayedOffset);
   }
 
+  /** Has no effect if a checkpoint has supplied the verdicts before {@code offset}. */
   void setFirstReplayedOffset(long offset) {
-    firstReplayedOffset = offset;
+    if (firstReplayedOffset == 0) {
+      firstReplayedOffset = offset;
+    }
   }
 
   long getSizeBytes() {
@@ -66,21 +70,24 @@ final class VerdictHistory {
     }
   }
 
-  /** Returns the history from {@code fromOffset} on, in pages of a bounded size. */
-  List<VerdictPage> exportPages(long fromOffset) {
+  @Override
+  public List<VerdictPage> exportPages(long fromOffset) {
+    long startOffset = Math.max(fromOffset, getFirstOffset());
     List<VerdictPage> pages = new ArrayList<>();
-    long[] bulk = bulkOffsets.tailSet(fromOffset).stream().mapToLong(Long::longValue).toArray();
-    if (bulk.length > 0) {
-      pages.add(new VerdictPage(List.of(), bulk));
-    }
-    verdictsByOffset.tailMap(fromOffset).values().stream()
+    long[] bulk = bulkOffsets.tailSet(startOffset).stream().mapToLong(Long::longValue).toArray();
+    pages.add(new VerdictPage(firstOffset, startOffset, List.of(), bulk));
+    verdictsByOffset.tailMap(startOffset).values().stream()
         .map(VerdictHistory::verifyVerdicts)
         .gather(Gatherers.windowFixed(PAGE_ENTRY_COUNT))
-        .forEach(verdicts -> pages.add(new VerdictPage(verdicts, new long[0])));
+        .forEach(verdicts ->
+            pages.add(new VerdictPage(firstOffset, startOffset, verdicts, new long[0])));
     return pages;
   }
 
-  void importPage(VerdictPage page) {
+  @Override
+  public void importPage(VerdictPage page) {
+    firstReplayedOffset = page.firstOffset();
+    discardBelow(page.firstClusterOffset());
     page.verdicts().forEach(this::addVerdicts);
     Arrays.stream(page.bulkOffsets()).forEach(bulkOffsets::add);
   }

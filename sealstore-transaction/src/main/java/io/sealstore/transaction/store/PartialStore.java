@@ -4,11 +4,12 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.transaction.format.MutationSink;
+import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Fills a {@link RecordStore} with the records of a savepoint, while replay continues after it.
+ * Fills a {@link RecordStore} with the records of a checkpoint, while replay continues after it.
  *
  * <p>A partition becomes <i>resident</i> when all of its records have arrived. Until then its
  * mutations are deferred, and then they are applied at their own positions. So a resident partition
@@ -17,35 +18,35 @@ import org.agrona.collections.LongHashSet;
  */
 public final class PartialStore implements MutationSink, AutoCloseable {
   private final RecordStore store;
-  private final BucketRange buckets;
+
   private final DeferredWrites deferredWrites;
   private final KeySlice key = new KeySlice();
 
-  /** The resident partitions of the buckets from {@link #nextBucket} on, and some earlier ones. */
+  /** The partitions that became resident before their buckets. */
   private final LongHashSet residentHashes = new LongHashSet();
 
   /** What the mutations of each offset have added to the digest. The store's worker writes it. */
   private final Long2LongHashMap digestChanges = new Long2LongHashMap(/* missingValue= */ 0);
 
-  private int nextBucket;
+  private final BitSet missingBuckets = new BitSet();
 
-  /** {@code store} must be empty. */
+  /** {@code store} must have had no mutation. */
   public PartialStore(RecordStore store, StoreSettings settings, BucketRange buckets) {
     this.store = store;
-    this.buckets = buckets;
+
     this.deferredWrites = new DeferredWrites(settings);
-    this.nextBucket = buckets.from();
+    missingBuckets.set(buckets.from(), buckets.to());
     store.setDigestListener(this::recordDigestChange);
   }
 
   public boolean isResident(long partitionHash) {
-    return BucketRange.getBucket(partitionHash) < nextBucket
+    return !missingBuckets.get(BucketRange.getBucket(partitionHash))
         || residentHashes.contains(partitionHash);
   }
 
   /** Returns whether every partition is resident. */
   public boolean isComplete() {
-    return nextBucket == buckets.to();
+    return missingBuckets.isEmpty();
   }
 
   public long getDeferredBytes() {
@@ -89,7 +90,7 @@ public final class PartialStore implements MutationSink, AutoCloseable {
   }
 
   /**
-   * Stores a record of the savepoint, which may arrive twice. The parameters are those of {@link
+   * Stores a record of the checkpoint, which may arrive twice. The parameters are those of {@link
    * #applyMutation}.
    */
   public void loadRecord(
@@ -122,10 +123,11 @@ public final class PartialStore implements MutationSink, AutoCloseable {
         BucketRange.getBucket(partitionHash), hash -> hash == partitionHash, this::applyWrite);
   }
 
-  /** Declares that all records of the buckets below {@code endBucket} have been loaded. */
-  public void finishBuckets(int endBucket) {
-    for (; nextBucket < endBucket; nextBucket++) {
-      deferredWrites.removeWrites(nextBucket, _ -> true, this::applyWrite);
+  /** Declares that all records of {@code buckets} have been loaded. */
+  public void finishBuckets(BucketRange buckets) {
+    for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
+      missingBuckets.clear(bucket);
+      deferredWrites.removeWrites(bucket, _ -> true, this::applyWrite);
     }
   }
 

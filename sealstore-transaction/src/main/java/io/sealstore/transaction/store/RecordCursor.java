@@ -26,7 +26,7 @@ public final class RecordCursor {
       Comparator.comparing(Head::key, KeySlice::comparePartition)
           .thenComparing(head -> RecordIndex.isPartitionHeader(head.block()));
 
-  final RecordStore store;
+  private final RecordStore store;
   private final long lastHash;
   private final SnapshotView view;
   private final @Nullable Key table;
@@ -91,6 +91,10 @@ public final class RecordCursor {
   /** Returns the position before the first record of {@code bucket}. */
   public static byte[] createResumeToken(int bucket) {
     return ByteBuffer.allocate(Long.BYTES).putLong(BucketRange.getFirstHash(bucket)).array();
+  }
+
+  int getNextBucket() {
+    return BucketRange.getBucket(nextHash);
   }
 
   /** Returns whether the cursor has passed {@code key}, which need not have a record. */

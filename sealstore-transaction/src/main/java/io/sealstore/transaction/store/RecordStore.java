@@ -15,6 +15,7 @@ import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.WriteBatch.Kind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,6 +48,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   /** About 17 minutes of a log time that changes every millisecond. */
   private static final long MAX_TIME_HISTORY_BYTES = 64 << 20;
 
+  private static final int HEAP_PER_DELETED_KEYS = 6;
+
   private final PagePool pool;
   private final SlabAllocator recordAllocator;
   private final SlabAllocator indexAllocator;
@@ -63,6 +66,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final KeySlice readKey = new KeySlice();
   private final LongList readLocators = new LongList();
   private final EncodedListBuilder listBuilder = new EncodedListBuilder();
+  private final long maxDeletedKeyBytes;
+  private @Nullable DeletedKeys deletedKeys;
   private long lastPosition = 1;
   private boolean isClosed;
 
@@ -82,6 +87,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
     operations = new OperationQueue(worker, settings);
     batcher = new WriteBatcher(operations, writer);
+    maxDeletedKeyBytes =
+        Math.min(settings.maxUndoBytes(), Runtime.getRuntime().maxMemory() / HEAP_PER_DELETED_KEYS);
   }
 
   /** Returns what one record adds to {@link #getDigest}. */
@@ -161,6 +168,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         valueSize,
         expiryMillis,
         version);
+  }
+
+  /** Returns a sink for {@link #restoreRecord}, which takes the position as the version. */
+  public MutationSink getRestoreSink() {
+    return (version, bytes, prefix, sortKey, sortKeySize, value, valueSize, expiryMillis) ->
+        restoreRecord(bytes, prefix, sortKey, sortKeySize, value, valueSize, version, expiryMillis);
   }
 
   /**
@@ -339,6 +352,39 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     var cursor = new VerifyingCursor(openCopyCursor(buckets), buckets, digest);
     totals.addCursor(cursor);
     return cursor;
+  }
+
+  /** Starts to keep the deleted keys, which {@link #openChangeCursor} needs. */
+  public void trackDeletedKeys() {
+    flushWrites();
+    deletedKeys = new DeletedKeys(maxDeletedKeyBytes);
+    writer.setDeletedKeys(deletedKeys);
+  }
+
+  /**
+   * Returns whether all keys of {@code buckets} that were deleted after {@code snapshot} are kept.
+   */
+  public boolean hasDeletedKeys(BucketRange buckets, long snapshot) {
+    DeletedKeys keys = getDeletedKeys();
+    return IntStream.range(buckets.from(), buckets.to())
+        .allMatch(bucket -> keys.isComplete(bucket, snapshot));
+  }
+
+  /** Forgets the deletes through {@code snapshot}. No cursor of {@code buckets} may continue. */
+  public void discardDeletedKeys(BucketRange buckets, long snapshot) {
+    DeletedKeys keys = getDeletedKeys();
+    IntStream.range(buckets.from(), buckets.to())
+        .forEach(bucket -> keys.discardKeys(bucket, snapshot));
+  }
+
+  /** As {@link #openVerifyingCursor}, for the changes after {@code baseSnapshot}. */
+  public ChangeCursor openChangeCursor(BucketRange buckets, long baseSnapshot) {
+    return new ChangeCursor(openVerifyingCursor(buckets), buckets, getDeletedKeys(), baseSnapshot);
+  }
+
+  private DeletedKeys getDeletedKeys() {
+    flushWrites();
+    return Objects.requireNonNull(deletedKeys, "trackDeletedKeys() has not been called");
   }
 
   /**

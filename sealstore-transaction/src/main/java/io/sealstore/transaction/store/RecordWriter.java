@@ -29,6 +29,7 @@ final class RecordWriter {
 
   private long maxRestoredSnapshot;
   private @Nullable LongLongConsumer digestListener;
+  private @Nullable DeletedKeys deletedKeys;
 
   RecordWriter(
       SlabAllocator allocator,
@@ -50,6 +51,10 @@ final class RecordWriter {
 
   void setDigestListener(@Nullable LongLongConsumer listener) {
     digestListener = listener;
+  }
+
+  void setDeletedKeys(DeletedKeys keys) {
+    deletedKeys = keys;
   }
 
   void applyWrites(WriteBatch batch) {
@@ -118,6 +123,9 @@ final class RecordWriter {
   private void writeTombstone(Write write, long record) {
     totals.removeRecord(write.key, record);
     expiries.removeRecord(write.key, record);
+    if (deletedKeys != null) {
+      deletedKeys.addKey(write.key, write.position);
+    }
     boolean hasExpiryField = Records.hasExpiryField(record);
     long expiryMillis = Records.getExpiryMillis(record);
     int undoReference = undoLog.saveVersion(record, write.position);

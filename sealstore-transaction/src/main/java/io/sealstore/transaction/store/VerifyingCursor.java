@@ -11,6 +11,7 @@ public final class VerifyingCursor {
   private final RecordCursor cursor;
   private final BucketRange buckets;
   private final KeySlice visitedKey = new KeySlice();
+  private final long[] bucketDigests;
 
   /** The digest that the records after the cursor should have. */
   private long unvisitedDigest;
@@ -21,11 +22,8 @@ public final class VerifyingCursor {
   VerifyingCursor(RecordCursor cursor, BucketRange buckets, long bucketsDigest) {
     this.cursor = cursor;
     this.buckets = buckets;
+    this.bucketDigests = new long[buckets.getBucketCount()];
     this.unvisitedDigest = bucketsDigest;
-  }
-
-  public RecordStore getStore() {
-    return cursor.store;
   }
 
   /** See {@link RecordCursor#visitRecords}. */
@@ -44,8 +42,10 @@ public final class VerifyingCursor {
         maxVisitCount,
         (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
           visitedKey.wrapEncoded(bytes, keySize);
-          unvisitedDigest -=
+          long digest =
               RecordTotals.hashRecord(visitedKey, version, bytes, keySize, valueSize, expiryMillis);
+          unvisitedDigest -= digest;
+          bucketDigests[bucket - buckets.from()] += digest;
           return visitor.visitRecord(bucket, bytes, keySize, valueSize, version, expiryMillis);
         });
   }
@@ -53,6 +53,25 @@ public final class VerifyingCursor {
   /** After the last record, returns whether exactly the records that were written were visited. */
   public boolean matchesDigest() {
     return !isCorrupt && unvisitedDigest == 0;
+  }
+
+  /** Returns the digest of the visited records of each bucket. */
+  long[] getBucketDigests() {
+    return bucketDigests;
+  }
+
+  /** Returns the key of the record that the visitor is given. */
+  KeySlice getVisitedKey() {
+    return visitedKey;
+  }
+
+  /** Returns the first bucket that may have unvisited keys, and at the end the last one. */
+  int getBucket() {
+    return hasMoreRecords ? cursor.getNextBucket() : buckets.to() - 1;
+  }
+
+  boolean hasVisited(KeySlice key) {
+    return cursor.hasVisited(key);
   }
 
   boolean isFinished() {

@@ -3,9 +3,17 @@ package io.sealstore.transaction.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.FileHash;
+import io.sealstore.protocol.log.StoredFile;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
+import io.sealstore.transaction.file.CheckpointFile;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class CheckpointCatalogTest {
@@ -46,19 +54,74 @@ class CheckpointCatalogTest {
   }
 
   @Test
-  void encodesAnchorVersionTwo() {
+  void decodesAnchorVersionTwo() {
     addManifest(BucketRange.NONE, 10);
     addManifest(LOW, 20);
+    var decoded = new CheckpointCatalog();
 
-    assertThat(HexFormat.of().formatHex(catalog.encodeAnchor()))
-        .isEqualTo(
-            "02000000"
-                + "01"
-                + "00000000000000000a00000000000000010000000000000002000000000000000300000000000000"
-                + "0b00000000000000"
-                + "01"
-                + "00000000000800001400000000000000010000000000000002000000000000000300000000000000"
-                + "1500000000000000");
+    decoded.addAnchor(
+        HexFormat.of()
+            .parseHex(
+                "02000000"
+                    + "01"
+                    + "00000000000000000a00000000000000010000000000000002000000000000000300000000000000"
+                    + "0b00000000000000"
+                    + "01"
+                    + "00000000000800001400000000000000010000000000000002000000000000000300000000000000"
+                    + "1500000000000000"));
+
+    assertThat(decoded.listCheckpoints()).isEqualTo(catalog.listCheckpoints());
+  }
+
+  /** The files of a later manifest may already be deleted, even if it has a higher start. */
+  @Test
+  void keepsFirstManifestOfEachGenerationInAnyOrder() {
+    var random = new Random(1);
+    List<Checkpoint> checkpoints =
+        new ArrayList<>(
+            List.of(
+                createCheckpoint(1, BucketRange.NONE, 10, 12),
+                createCheckpoint(1, BucketRange.NONE, 11, 13),
+                createCheckpoint(1, LOW, 14, 20),
+                createCheckpoint(1, BucketRange.ALL, 19, 21),
+                createCheckpoint(1, HIGH, 20, 22)));
+    for (int round = 0; round < 20; round++) {
+      var shuffled = new CheckpointCatalog();
+      Collections.shuffle(checkpoints, random);
+
+      checkpoints.forEach(checkpoint -> addCheckpoint(shuffled, checkpoint));
+
+      assertThat(shuffled.listCheckpoints()).map(Checkpoint::offset).containsExactly(12L, 20L, 21L);
+    }
+  }
+
+  @Test
+  void protectsUploadsUntilGenerationIsComplete() {
+    addCheckpoint(catalog, createCheckpoint(1, BucketRange.NONE, 10, 12));
+    addCheckpoint(catalog, createCheckpoint(1, LOW, 14, 20));
+    assertThat(catalog.getLiveFiles().minUploadOffset()).isEqualTo(10);
+
+    addCheckpoint(catalog, createCheckpoint(1, HIGH, 13, 21));
+    assertThat(catalog.getLiveFiles().minUploadOffset()).isEqualTo(21);
+
+    addCheckpoint(catalog, createCheckpoint(2, BucketRange.NONE, 30, 32));
+    addCheckpoint(catalog, createCheckpoint(2, LOW, 33, 34));
+    assertThat(catalog.getLiveFiles().files())
+        .map(StoredFile::uploadOffset)
+        .containsExactlyInAnyOrder(10L, 13L, 30L, 33L);
+  }
+
+  private static Checkpoint createCheckpoint(
+      long generation, BucketRange buckets, long startOffset, long offset) {
+    var stored = new StoredFile(startOffset, 0, 1, new FileHash(0, 0));
+    var header = new ManifestHeader(buckets, startOffset, 1, 1);
+    List<CheckpointFile> files = List.of(new CheckpointFile(stored, buckets, 1, 0));
+    return new Checkpoint(new FileManifest(header, generation, false, files), 1, offset);
+  }
+
+  private static void addCheckpoint(CheckpointCatalog target, Checkpoint checkpoint) {
+    target.addManifest(
+        1, checkpoint.offset(), CheckpointEntries.encodeManifest(checkpoint.manifest()));
   }
 
   private void addManifest(BucketRange buckets, long startOffset) {
@@ -66,7 +129,7 @@ class CheckpointCatalogTest {
     catalog.addManifest(
         /* epoch= */ 3,
         startOffset + 1,
-        CheckpointEntries.encodeManifest(
+        ChunkWriter.encodeManifest(
             new ManifestHeader(buckets, startOffset, /* startLogBytes= */ 1, /* sizeBytes= */ 2),
             new ChunkList(tableChunkCount, new long[1], new long[1])));
   }

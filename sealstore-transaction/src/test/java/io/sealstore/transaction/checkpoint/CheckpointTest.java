@@ -12,7 +12,6 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
-import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.RandomRecords;
@@ -47,7 +46,6 @@ class CheckpointTest {
               10_000,
               MILLISECONDS.toNanos(300),
               MILLISECONDS.toNanos(100)),
-          ShardFileSettings.DEFAULT,
           1 << 20,
           1 << 20,
           MILLISECONDS.toNanos(500),
@@ -134,22 +132,8 @@ class CheckpointTest {
 
     cluster.assertReadersEqualReference();
     assertThat(getMetric(SECOND_REPLICA, "checkpoint_takeovers_total")).isPositive();
-    // One for each stream: the tables, its own slices and those that it took over in isolation.
-    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isEqualTo(3);
-    assertThat(getMetric(FIRST_REPLICA, "checkpoint_takeovers_total")).isEqualTo(1);
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isPositive();
     assertThat(getMetric(FIRST_REPLICA, "restore_starts_total")).isEqualTo(1);
-  }
-
-  @Test
-  void boundsUnreleasedChunksUntilCheckpointIsLate() {
-    cluster.startReaders(1, 1);
-    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_starts_total") == 1);
-    long startBytes = cluster.log.getStoredBytes();
-    cluster.log.lostWriteInterval = 1;
-
-    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_pending_chunks") > 16);
-
-    assertThat(cluster.log.getStoredBytes() - startBytes).isGreaterThan(MIN_LOG_BYTES * 9 / 10);
   }
 
   @Test

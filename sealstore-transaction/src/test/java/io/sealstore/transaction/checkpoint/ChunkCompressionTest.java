@@ -19,7 +19,7 @@ class ChunkCompressionTest {
 
   @Test
   void restoresFragmentsThatStorageHasSelected() {
-    byte[] compressed = ChunkCompression.compressChunk(chunk);
+    byte[] compressed = ChunkWriter.compressChunk(chunk);
 
     assertThat(compressed.length).isBetween(FRAGMENT_BYTES, FRAGMENT_BYTES + 100);
     assertThat(ChunkCompression.decompressChunk(compressed)).isEqualTo(chunk);
@@ -44,7 +44,6 @@ class ChunkCompressionTest {
       fragments.put(contents);
       new Random(tag).nextBytes(contents);
     }
-    return CheckpointEntries.encodeRecordChunk(
-        new ChunkHeader(BucketRange.ALL, 1), fragments.flip());
+    return ChunkWriter.encodeRecordChunk(new ChunkHeader(BucketRange.ALL, 1), fragments.flip());
   }
 }

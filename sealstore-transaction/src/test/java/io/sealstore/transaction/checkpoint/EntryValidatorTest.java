@@ -1,6 +1,5 @@
 package io.sealstore.transaction.checkpoint;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -60,15 +59,10 @@ class EntryValidatorTest {
               List.of(Mutation.ofPut(Key.of("t", "p", "s"), new byte[10])),
               List.of());
       replayer.applyBatch(1, BatchEntry.encodeEntry(1, 1, List.of(record)), store);
-      for (var source = new TableChunks(replayer.takeSnapshot()); source.hasMoreChunks(); ) {
-        tableChunks.add(
-            source.buildChunk(new CheckpointEntries.ChunkHeader(BucketRange.NONE, 1), 1000));
-      }
-      byte[] recordChunk =
-          requireNonNull(
-              new RecordChunks(store.openVerifyingCursor(BucketRange.ALL))
-                  .buildChunk(header, 1 << 20));
-
+      tableChunks.addAll(
+          ChunkWriter.encodeTableChunks(
+              new CheckpointEntries.ChunkHeader(BucketRange.NONE, 1), replayer, 1000));
+      byte[] recordChunk = ChunkWriter.encodeRecordChunks(header, store, 1000).getFirst();
       assertRefusesDamage(recordChunk, chunk -> RecordChunks.restoreRecords(chunk, store));
     }
     for (byte[] tableChunk : tableChunks) {
@@ -81,22 +75,20 @@ class EntryValidatorTest {
   void refusesChunkThatIsNotCompressed() {
     var header = new CheckpointEntries.ChunkHeader(BucketRange.NONE, 1);
 
-    assertThat(
-            validator.isDecodable(
-                CheckpointEntries.encodeTableChunk(header, ByteBuffer.allocate(20))))
+    assertThat(validator.isDecodable(ChunkWriter.encodeTableChunk(header, ByteBuffer.allocate(20))))
         .isFalse();
   }
 
   /** Inverts each byte of the only fragment of {@code plainChunk} in turn. */
   private void assertRefusesDamage(byte[] plainChunk, Consumer<byte[]> loader) {
-    assertThat(validator.isDecodable(ChunkCompression.compressChunk(plainChunk))).isTrue();
+    assertThat(validator.isDecodable(ChunkWriter.compressChunk(plainChunk))).isTrue();
     int refusalCount = 0;
     for (int offset = Entries.getHeader(plainChunk).limit() + Entries.FRAGMENT_PREFIX_BYTES;
         offset < plainChunk.length;
         offset++) {
       byte[] damaged = plainChunk.clone();
       damaged[offset] = (byte) ~damaged[offset];
-      if (validator.isDecodable(ChunkCompression.compressChunk(damaged))) {
+      if (validator.isDecodable(ChunkWriter.compressChunk(damaged))) {
         loader.accept(damaged);
       } else {
         refusalCount++;

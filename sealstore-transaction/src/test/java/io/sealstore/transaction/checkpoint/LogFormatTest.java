@@ -27,7 +27,6 @@ import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.SplitPayloadWriter;
 import io.sealstore.transaction.format.TimeHistory;
 import io.sealstore.transaction.replay.ReplayFormat;
-import io.sealstore.transaction.replay.ReplaySnapshot;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
@@ -180,7 +179,7 @@ class LogFormatTest {
     addLine("batch", batch);
     addChunks(batch);
     byte[] manifest =
-        CheckpointEntries.encodeManifest(
+        ChunkWriter.encodeManifest(
             new ManifestHeader(BucketRange.ALL, BATCH_OFFSET, batch.length, 1000),
             new ChunkList(1, new long[] {1, 2}, new long[] {6, 7}));
     addLine("manifest", manifest);
@@ -192,18 +191,10 @@ class LogFormatTest {
     var replayer = new Replayer(ReplayFormat.DEFAULT, BucketRange.ALL, new Metrics());
     try (var store = new RecordStore(StoreSettings.DEFAULT)) {
       replayer.applyBatch(BATCH_OFFSET, batch, store);
-      for (ReplaySnapshot tables = replayer.takeSnapshot(); tables.hasNextPart(); ) {
-        addLine(
-            "tableChunk",
-            CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(CHUNK_BYTES)));
-      }
-      for (var records = new RecordChunks(store.openVerifyingCursor(BucketRange.ALL));
-          records.hasMoreChunks(); ) {
-        var fragments = records.copyNextRecords(CHUNK_BYTES);
-        if (fragments.hasRemaining()) {
-          addLine("recordChunk", CheckpointEntries.encodeRecordChunk(header, fragments));
-        }
-      }
+      ChunkWriter.encodeTableChunks(header, replayer, CHUNK_BYTES)
+          .forEach(chunk -> addLine("tableChunk", chunk));
+      ChunkWriter.encodeRecordChunks(header, store, CHUNK_BYTES)
+          .forEach(chunk -> addLine("recordChunk", chunk));
     }
   }
 

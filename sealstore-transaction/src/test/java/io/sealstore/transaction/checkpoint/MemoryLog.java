@@ -40,6 +40,8 @@ final class MemoryLog {
 
   boolean returnsAnchors = true;
 
+  final MemoryFiles files;
+
   private final Environment environment;
   private final NavigableMap<Long, byte[]> entries = new TreeMap<>();
   private final NavigableSet<Long> noOpOffsets = new TreeSet<>();
@@ -52,6 +54,7 @@ final class MemoryLog {
 
   MemoryLog(Environment environment) {
     this.environment = environment;
+    this.files = new MemoryFiles(environment, EPOCH);
     environment.addMessageHandler(GrantRequest.class, this::handleGrantRequest);
     environment.addMessageHandler(Write.class, (_, write) -> handleWrite(write));
     environment.addMessageHandler(
@@ -126,6 +129,7 @@ final class MemoryLog {
   private void handleTrim(Trim trim) {
     trimOffset = Math.max(trimOffset, trim.trimOffset());
     entries.headMap(trimOffset).clear();
+    files.handleTrim(trim);
     anchor = trim.anchorOffset() > anchor.anchorOffset() ? trim : anchor;
   }
 

@@ -18,7 +18,6 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionRecord;
-import io.sealstore.transaction.FailedDisk;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.reader.Reader;
@@ -76,7 +75,7 @@ final class ReaderCluster implements AutoCloseable {
 
   void startReader(String nodeId) {
     var context = NodeContext.create(network.startNode(nodeId), topology);
-    readersById.put(nodeId, new Reader(context, new FailedDisk(context.environment()), settings));
+    readersById.put(nodeId, new Reader(context, settings));
     context.layouts().adoptLayout(log.getLayout());
   }
 
@@ -109,7 +108,8 @@ final class ReaderCluster implements AutoCloseable {
     for (Topology.Node node : topology.getNodes(Role.READER)) {
       network.runUntil(() ->
           network.getMetric(node.id(), "reader_applied_offset") >= lastOffset
-              && network.getMetric(node.id(), "reader_serving") == 1);
+              && network.getMetric(node.id(), "reader_serving") == 1
+              && network.getMetric(node.id(), "reader_loading") == 0);
       StateDigests digests =
           ((DigestReply) exchangeMessages(node.id(), new DigestRequest(1, 0))).digests();
       assertThat(digests.verdictDigest()).isEqualTo(referenceReplayer.getDigest());

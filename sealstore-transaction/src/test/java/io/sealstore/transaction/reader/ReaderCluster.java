@@ -20,9 +20,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
-import io.sealstore.transaction.FailedDisk;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.file.ShardFileSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreSettings;
 import java.util.ArrayList;
@@ -43,7 +41,7 @@ final class ReaderCluster implements Scheduler, AutoCloseable {
           new ReplayFormat(4, 1000, 10_000, 1000, 100, 100),
           StoreSettings.ofTinySizes(/* maxUndoBytes= */ 4096),
           CheckpointSettings.DEFAULT,
-          ShardFileSettings.DEFAULT,
+
           /* maxReplyBytes= */ 1000,
           /* maxQueuedBytes= */ 10_000,
           /* snapshotRetentionNanos= */ SECONDS.toNanos(5),
@@ -103,7 +101,7 @@ final class ReaderCluster implements Scheduler, AutoCloseable {
               nodeId, this, peerId -> getPeer(nodeId, peerId), new SplittableRandom(index));
       var context = NodeContext.create(environment, topology);
       contexts.add(context);
-      readers.add(new Reader(context, new FailedDisk(context.environment()), SETTINGS));
+      readers.add(new Reader(context, SETTINGS));
       context
           .layouts()
           .adoptLayout(new Layout(1, 0, 1, 1, member, group, List.of(group), List.of()));

@@ -71,13 +71,13 @@ class PartialStoreTest {
         } else if (random.nextInt(12) == 0) {
           endBucket = random.nextInt(endBucket, BucketRange.BUCKET_COUNT);
           loadRecords(partial, _ -> true);
-          partial.finishBuckets(endBucket);
+          partial.finishBuckets(new BucketRange(0, endBucket));
         }
         var _ = store.reclaimMemory();
         comparePartitions(store, partial, offset);
       }
       loadRecords(partial, _ -> true);
-      partial.finishBuckets(BucketRange.BUCKET_COUNT);
+      partial.finishBuckets(BucketRange.ALL);
 
       assertThat(partial.isComplete()).isTrue();
       assertThat(partial.getDeferredBytes()).isZero();

@@ -2,56 +2,51 @@ package io.sealstore.transaction.checkpoint;
 
 import static io.sealstore.transaction.checkpoint.CheckpointEntries.METADATA_TAGS;
 
-import io.sealstore.Position;
-import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
 import java.nio.BufferUnderflowException;
 import java.util.function.Consumer;
 
-/**
- * Loads an empty shard from one or more checkpoints: each bucket's records from its source, and the
- * replay tables that precede every source (rule 11).
- */
-final class CheckpointLoader {
+/** Loads the parts of a restore that an older format wrote into the log, as chunks. */
+final class ChunkLoader {
   private final EntrySource entries;
-  private final CheckpointedState state;
+  private final Replayer replayer;
+  private final RecordStore store;
 
-  CheckpointLoader(EntrySource entries, CheckpointedState state) {
+  ChunkLoader(EntrySource entries, Replayer replayer, RecordStore store) {
     this.entries = entries;
-    this.state = state;
+    this.replayer = replayer;
+    this.store = store;
   }
 
-  /** Returns false, and loads nothing, if replay has to start at the first entry. */
-  boolean startLoading(CheckpointCatalog catalog, BucketRange buckets) {
-    Checkpoint tableCheckpoint = catalog.getBase(buckets);
-    if (tableCheckpoint.equals(Checkpoint.NONE)) {
+  /** Returns false, and loads nothing, if {@code plan} has no chunks. */
+  boolean startLoading(RestorePlan plan) {
+    // Tables of a generation are the base only once they precede every source.
+    if (plan.sources().isEmpty() || !plan.tables().hasChunks()) {
       return false;
     }
-    readManifest(tableCheckpoint, chunks -> loadTables(tableCheckpoint, chunks));
-    for (Source source : catalog.listSources(buckets)) {
+    readManifest(plan.tables(), chunks -> loadTables(plan.tables(), chunks));
+    for (Source source : plan.listSourcesWithChunks()) {
       readManifest(source.checkpoint(), chunks -> loadRecords(source, chunks));
     }
     return true;
   }
 
   private void loadTables(Checkpoint checkpoint, ChunkList chunks) {
-    Consumer<byte[]> consumer =
-        chunk -> state.replayer().importPart(CheckpointEntries.getMetadata(chunk));
+    Consumer<byte[]> consumer = chunk -> replayer.importPart(CheckpointEntries.getMetadata(chunk));
     for (int index = 0; index < chunks.tableChunkCount(); index++) {
       readChunk(checkpoint, chunks, index, METADATA_TAGS, consumer);
     }
   }
 
   private void loadRecords(Source source, ChunkList chunks) {
-    state
-        .store()
-        .skipMutationsThrough(source.buckets(), Position.getSnapshotAt(source.getStartOffset()));
     TagRange tags = CheckpointEntries.getRecordTags(source.buckets());
-    Consumer<byte[]> consumer = chunk -> RecordChunks.restoreRecords(chunk, state.store());
+    Consumer<byte[]> consumer = chunk -> RecordChunks.restoreRecords(chunk, store);
     for (int index = chunks.tableChunkCount(); index < chunks.offsets().length; index++) {
       readChunk(source.checkpoint(), chunks, index, tags, consumer);
     }
@@ -63,7 +58,8 @@ final class CheckpointLoader {
         checkpoint.offset(),
         METADATA_TAGS,
         manifest -> {
-          checkHeader(checkpoint.header(), CheckpointEntries.decodeManifestHeader(manifest));
+          checkHeader(
+              checkpoint.manifest().header(), CheckpointEntries.decodeManifestHeader(manifest));
           consumer.accept(CheckpointEntries.decodeChunkList(manifest));
         });
   }

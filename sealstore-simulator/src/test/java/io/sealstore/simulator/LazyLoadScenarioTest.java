@@ -1,6 +1,5 @@
 package io.sealstore.simulator;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -10,7 +9,6 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.log.disk.Disk;
-import io.sealstore.log.disk.DiskFile;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
@@ -18,13 +16,9 @@ import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.LogMessage;
 import io.sealstore.protocol.transaction.StateDigests;
-import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.file.ShardFileSettings;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,14 +33,16 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Restarts of readers from their own files. The oracles check every reply and digest. */
-class ShardFilesScenarioTest {
+/**
+ * Restarts of readers that serve while they load a checkpoint. The oracles check every reply and
+ * digest.
+ */
+class LazyLoadScenarioTest {
   private static final int RECORD_COUNT = 40;
   private static final Key HOLD = Key.of("holds", "a1");
-  private static final String SECRET = "b7f1c09e5a2d4683";
 
-  /** With it, the scan of the records takes about 10 s. */
-  private static final Duration SCAN_DELAY = Duration.ofMillis(300);
+  /** With it, the scan of the records takes several seconds. */
+  private static final Duration READ_DELAY = Duration.ofMillis(100);
 
   @AutoClose
   private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, createSpec());
@@ -58,18 +54,16 @@ class ShardFilesScenarioTest {
   @BeforeEach
   void putRecords() {
     IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 100));
-    waitForSavepoints();
+    runCheckpoint();
   }
 
   @Test
   void restartsFromFilesAfterTrimAndPowerLossOfAllNodes() {
-    runCheckpoint();
     cluster.getNodes().forEach(SimulatedNode::losePower);
     cluster.getNodes().forEach(SimulatedNode::start);
 
     assertRecordsAreReadable();
-    assertThat(sumCounters("restore_starts")).isZero();
-    assertThat(sumCounters("reader_file_load_failures")).isZero();
+    assertThat(sumCounters("restore_restarts")).isZero();
   }
 
   @Test
@@ -89,14 +83,13 @@ class ShardFilesScenarioTest {
     IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 50));
     MessageRule heldEntries = cluster.holdMessages(LogMessage.StoredEntries.class);
     reader.start();
-    reader.delayDiskQueue(Disk.Queue.SHARD_SCAN, Duration.ofMillis(20));
 
     cluster.runFor(Duration.ofSeconds(3));
     assertThat(reader.getMetric("reader_loading")).isOne();
     heldEntries.releaseMessages();
 
     waitUntilLoaded();
-    assertThat(reader.getCounter("reader_file_load_failures")).isZero();
+    assertThat(reader.getCounter("restore_restarts")).isZero();
   }
 
   @Test
@@ -146,7 +139,7 @@ class ShardFilesScenarioTest {
       IntStream.range(0, 20)
           .forEach(index -> writes.put(HOLD.withSortKey(new byte[] {(byte) index}), new byte[300]));
     });
-    waitForSavepoints();
+    runCheckpoint();
     write(writes -> writes.put(HOLD, new byte[2]));
     cluster.runFor(Duration.ofSeconds(2));
     restartReadersWithSlowScan();
@@ -165,7 +158,7 @@ class ShardFilesScenarioTest {
             .max(Comparator.comparingInt(key -> BucketRange.getBucket(key.getPartitionHash())))
             .orElseThrow();
     write(writes -> writes.put(lastLoaded, new byte[1], Duration.ofSeconds(1)));
-    waitForSavepoints();
+    runCheckpoint();
     long expiryMillis = reader.getHealth().reader().logTimeMillis() + 1000;
     restartReadersWithSlowScan();
 
@@ -176,10 +169,10 @@ class ShardFilesScenarioTest {
   }
 
   @Test
-  void continuesChangeFeedFromBeforeSavepoint() {
+  void continuesChangeFeedFromBeforeCheckpoint() {
     Position start = write(writes -> writes.put(HOLD, new byte[1]));
     write(writes -> writes.addToCounter(Key.of("stock", "a"), 7, 0));
-    waitForSavepoints();
+    runCheckpoint();
     Supplier<ChangePage> feed =
         () ->
             cluster.waitForResult(
@@ -193,71 +186,19 @@ class ShardFilesScenarioTest {
         .isEqualTo(page.transactions());
   }
 
-  @Test
-  void restoresFromLogIfFileIsDamaged() {
-    runCheckpoint();
-    for (SimulatedNode node : readers) {
-      node.kill();
-      node.getDirectory().flipBit(name -> !name.endsWith("manifest"));
-      node.start();
-    }
-
-    assertRecordsAreReadable();
-    assertThat(readers).allMatch(node -> node.getCounter("reader_file_load_failures") == 1);
-    waitForSavepoints();
-  }
-
-  @Test
-  void servesWithoutWorkingDisk() {
-    for (SimulatedNode node : readers) {
-      node.kill();
-      node.setDiskTaskDuration(Duration.ofHours(1));
-      node.start();
-    }
-
-    assertThat(client.commitRecord(0, 50)).isLessThan(Duration.ofSeconds(4));
-    assertRecordsAreReadable();
-  }
-
-  @Test
-  void givesItsSpaceUpAndCopiesRecordsAgain() {
-    reader.getDirectory().limitFreeBytes(1 << 20);
-    cluster.pollUntil("the files are deleted", () -> reader.getDirectory().listFiles().isEmpty());
-    reader.getDirectory().removeSpaceLimit();
-    waitForSavepoints();
-    restartReadersWithSlowScan();
-
-    assertRecordsAreReadable();
-    assertThat(sumCounters("reader_file_load_failures") + sumCounters("reader_divergences"))
-        .isZero();
-  }
-
-  @Test
-  void erasesDeletedValueOnRequestAndKeepsItsFiles() throws IOException {
-    write(writes -> writes.put(HOLD, SECRET.getBytes(ISO_8859_1)));
-    waitForSavepoints();
-    write(writes -> writes.delete(HOLD));
-    assertThat(hasSecret(reader.getDirectory())).isTrue();
-    reader.delayDiskQueue(Disk.Queue.SHARD_WRITE, Duration.ofSeconds(1));
-
-    long trimOffset = runCheckpoint();
-    cluster.pollUntil(
-        "the reader reports the erasure",
-        () -> reader.getMetric("reader_erased_offset") >= trimOffset);
-    reader.losePower();
-
-    assertThat(hasSecret(reader.getDirectory())).isFalse();
-    reader.start();
-    waitUntilLoaded();
-    assertThat(reader.getCounter("restore_starts")).isZero();
-  }
-
-  /** Only a request causes a checkpoint. */
+  /** Only a request causes a checkpoint. Its steps are small, so a load takes many reads. */
   private static ClusterSpec createSpec() {
     ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
-    NodeSettings settings = spec.settings().withCheckpoints(CheckpointSettings.DEFAULT);
-    var files = new ShardFileSettings(2000, 2000, 200, 500, 1 << 30);
-    return spec.withSettings(settings).withShardFiles(files);
+    CheckpointSettings defaults = CheckpointSettings.DEFAULT;
+    var checkpoints =
+        new CheckpointSettings(
+            defaults.minLogBytes(),
+            defaults.maxReplayBytes(),
+            /* stepBytes= */ 256,
+            defaults.minBytesPerSecond(),
+            defaults.takeoverDelayNanos(),
+            defaults.minTrimDelayNanos());
+    return spec.withSettings(spec.settings().withCheckpoints(checkpoints));
   }
 
   private Position write(Consumer<WriteOperations> writer) {
@@ -271,41 +212,27 @@ class ShardFilesScenarioTest {
         .value();
   }
 
-  /** Overwrites a record until the files of every reader include all earlier commits. */
-  private void waitForSavepoints() {
-    long offset = cluster.getLogOracle().getEndOffset();
-    cluster.pollUntil(
-        "every reader has saved offset=" + offset,
-        () -> {
-          write(writes -> writes.put(Key.of("filler", "a"), new byte[20_000]));
-          cluster.runFor(Duration.ofMillis(100));
-          return readers.stream()
-              .allMatch(node ->
-                  node.getMetric("reader_saved_offset")
-                      >= cluster.getLogOracle().getEndOffset() - 1);
-        });
-  }
-
-  private long runCheckpoint() {
+  private void runCheckpoint() {
     long offset = cluster.getLogOracle().getEndOffset();
     cluster.getOperator().sendRequest(reader.getId(), CheckpointRequest::new);
     SimulatedNode replica = cluster.getReplicas(0).getFirst();
     cluster.pollUntil(
         "the log is trimmed", () -> replica.getMetric("storage_trim_offset") > offset);
     cluster.runFor(Duration.ofMillis(200));
-    return replica.getMetric("storage_trim_offset");
   }
 
   private void restartReadersWithSlowScan() {
-    readers.forEach(ShardFilesScenarioTest::restartWithSlowScan);
+    readers.forEach(this::restartWithSlowScan);
     cluster.waitUntilServing();
     assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
   }
 
-  private static void restartWithSlowScan(SimulatedNode node) {
+  private void restartWithSlowScan(SimulatedNode node) {
     node.losePower();
     node.start();
-    node.delayDiskQueue(Disk.Queue.SHARD_SCAN, SCAN_DELAY);
+    cluster
+        .getNodes(Role.STORAGE)
+        .forEach(replica -> replica.delayDiskQueue(Disk.Queue.FILE_READ, READ_DELAY));
   }
 
   private void waitUntilLoaded() {
@@ -337,18 +264,5 @@ class ShardFilesScenarioTest {
 
   private long sumCounters(String name) {
     return readers.stream().mapToLong(node -> node.getCounter(name)).sum();
-  }
-
-  private static boolean hasSecret(SimulatedDirectory directory) throws IOException {
-    for (String name : directory.listFiles()) {
-      try (DiskFile file = directory.openFile(name)) {
-        ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
-        file.read(contents, 0);
-        if (new String(contents.array(), ISO_8859_1).contains(SECRET)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 }

@@ -1,0 +1,98 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
+import io.sealstore.transaction.file.CheckpointFile;
+import io.sealstore.transaction.store.ChangeCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Divides the buckets that the current checkpoint lacks into slices, and chooses their layers. */
+final class SlicePlanner {
+  /** A failure wastes at most a few slices, and a writer holds as many in memory. */
+  private static final int MIN_SLICES_PER_SHARD = 16;
+
+  private static final long MAX_SLICE_BYTES = 96 << 20;
+
+  // A slice is rewritten when its layers reach a multiple of its records' size, or a count. Both
+  // vary by slice, so that no checkpoint rewrites all of them.
+  private static final double MIN_SIZE_RATIO = 1.5;
+  private static final int MIN_LAYER_LIMIT = 12;
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
+  /**
+   * The next file of some buckets.
+   *
+   * @param baseLayers those that it extends, oldest first, or none if it holds all records
+   * @param baseSnapshot the start of the newest of them
+   */
+  record Slice(BucketRange buckets, List<CheckpointFile> baseLayers, long baseSnapshot) {}
+
+  private final CheckpointCatalog catalog;
+  private final CheckpointedState state;
+  private final long maxSliceBytes;
+
+  SlicePlanner(
+      CheckpointSettings settings,
+      CheckpointCatalog catalog,
+      CheckpointedState state,
+      BucketRange shard) {
+    this.catalog = catalog;
+    this.state = state;
+    this.maxSliceBytes =
+        Math.max(
+            settings.stepBytes(),
+            Math.min(MAX_SLICE_BYTES, state.estimateRecordBytes(shard) / MIN_SLICES_PER_SHARD));
+  }
+
+  /** Returns the due slices of {@code range} in ascending order. */
+  List<Slice> listSlices(BucketRange range) {
+    List<Slice> slices = new ArrayList<>();
+    for (Source source : catalog.listDueSources(range)) {
+      addSlices(source.buckets(), source, slices);
+    }
+    return slices;
+  }
+
+  private void addSlices(BucketRange buckets, Source source, List<Slice> slices) {
+    long recordBytes = state.estimateRecordBytes(buckets);
+    if (recordBytes > maxSliceBytes && buckets.getBucketCount() > 1) {
+      int middle = findMiddle(buckets, recordBytes);
+      addSlices(new BucketRange(buckets.from(), middle), source, slices);
+      addSlices(new BucketRange(middle, buckets.to()), source, slices);
+      return;
+    }
+    List<CheckpointFile> layers = source.checkpoint().manifest().files();
+    long baseSnapshot = Position.getSnapshotAt(source.getStartOffset());
+    boolean isFull =
+        layers.isEmpty()
+            || needsRewrite(buckets, layers, recordBytes)
+            || !state.store().hasDeletedKeys(buckets, baseSnapshot);
+    slices.add(
+        isFull
+            ? new Slice(buckets, List.of(), ChangeCursor.NO_BASE)
+            : new Slice(buckets, layers, baseSnapshot));
+  }
+
+  /** Divides by size, so that a large partition does not leave a series of empty slices. */
+  private int findMiddle(BucketRange buckets, long recordBytes) {
+    int middle = buckets.from() + 1;
+    long lowerBytes = state.estimateRecordBytes(new BucketRange(buckets.from(), middle));
+    for (; middle < buckets.to() - 1; middle++) {
+      lowerBytes += state.estimateRecordBytes(new BucketRange(middle, middle + 1));
+      if (lowerBytes > recordBytes / 2) {
+        break;
+      }
+    }
+    return middle;
+  }
+
+  private static boolean needsRewrite(
+      BucketRange buckets, List<CheckpointFile> layers, long recordBytes) {
+    double variation = buckets.from() * GOLDEN_RATIO % 1;
+    long layerBytes = layers.stream().mapToLong(layer -> layer.estimatePlainBytes(buckets)).sum();
+    return layerBytes >= (MIN_SIZE_RATIO + variation) * recordBytes
+        || layers.size() >= MIN_LAYER_LIMIT * (1 + variation);
+  }
+}

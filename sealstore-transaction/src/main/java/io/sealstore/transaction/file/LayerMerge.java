@@ -1,0 +1,74 @@
+package io.sealstore.transaction.file;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Function;
+
+/** Yields the records of a range of hashes. For each key, the newest layer that has it decides. */
+public final class LayerMerge implements BlockScan {
+  private final List<BlockCursor> blockCursors = new ArrayList<>();
+  private final Queue<LayerCursor> heap = new PriorityQueue<>(LayerMerge::compareCursors);
+
+  /** The cursors whose next record is not yet known. */
+  private final Queue<LayerCursor> consumedCursors = new ArrayDeque<>();
+
+  /** {@code layers} are oldest first. */
+  public LayerMerge(
+      List<CheckpointFile> layers, Function<CheckpointFile, BlockIndex> getIndex, HashRange range) {
+    for (CheckpointFile layer : layers.reversed()) {
+      var cursor =
+          new LayerCursor(layer, getIndex.apply(layer), range, /* age= */ blockCursors.size());
+      blockCursors.add(cursor.blocks);
+      consumedCursors.add(cursor);
+    }
+  }
+
+  @Override
+  public List<BlockCursor> listCursors() {
+    return blockCursors;
+  }
+
+  @Override
+  public RecordBuffer runStep(int maxBytes) {
+    var output = new RecordBuffer();
+    for (int visitedBytes = 0; advanceCursors() && visitedBytes < maxBytes && !heap.isEmpty(); ) {
+      LayerCursor newest = heap.remove();
+      if (!newest.record.isTombstone()) {
+        newest.record.copyTo(output.records);
+      }
+      visitedBytes += newest.record.getSizeBytes();
+      consumedCursors.add(newest);
+      while (!heap.isEmpty() && heap.element().compareKey(newest) == 0) {
+        consumedCursors.add(heap.remove());
+      }
+    }
+    return output;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return heap.isEmpty() && consumedCursors.isEmpty();
+  }
+
+  /** Returns false if a cursor needs frames. */
+  private boolean advanceCursors() {
+    while (!consumedCursors.isEmpty()) {
+      switch (consumedCursors.element().advanceCursor()) {
+        case RECORD -> heap.add(consumedCursors.remove());
+        case END -> consumedCursors.remove();
+        case NEEDS_FRAMES -> {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static int compareCursors(LayerCursor left, LayerCursor right) {
+    int order = left.compareKey(right);
+    return order != 0 ? order : left.age - right.age;
+  }
+}

@@ -1,0 +1,49 @@
+package io.sealstore.transaction.file;
+
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.transaction.replay.Replayer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Imports a file of replay tables and verdicts. It yields no records. */
+public final class TableImport implements BlockScan {
+  static final long TABLE_PART = 0;
+  static final long VERDICT_PAGE = 1;
+
+  private final BlockCursor cursor;
+  private final Replayer replayer;
+  private final Consumer<VerdictPage> history;
+  private final ByteArray block = new ByteArray();
+
+  public TableImport(
+      CheckpointFile file, BlockIndex index, Replayer replayer, Consumer<VerdictPage> history) {
+    this.cursor = new BlockCursor(file.stored(), index, 0, index.keys().length);
+    this.replayer = replayer;
+    this.history = history;
+  }
+
+  @Override
+  public List<BlockCursor> listCursors() {
+    return List.of(cursor);
+  }
+
+  @Override
+  public RecordBuffer runStep(int unusedMaxBytes) {
+    while (!cursor.isFinished() && !cursor.needsFrames()) {
+      if (cursor.readBlock(block) == TABLE_PART) {
+        replayer.importPart(Entries.wrap(block.bytes).limit(block.size));
+      } else {
+        history.accept(
+            RecordCodec.decode(VerdictPage.class, Arrays.copyOf(block.bytes, block.size)));
+      }
+    }
+    return new RecordBuffer();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return cursor.isFinished();
+  }
+}
