@@ -1,15 +1,15 @@
 package io.sealstore.simulator.conformance;
 
+import io.sealstore.simulator.UploadedFiles;
+import io.sealstore.transaction.file.BlockIndex;
+import io.sealstore.transaction.file.CheckpointFile;
+import io.sealstore.transaction.checkpoint.FileManifest;
 import com.github.luben.zstd.Zstd;
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
-import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.protocol.transaction.Verdict;
-import io.sealstore.simulator.oracle.LogOracle.Decision;
-import io.sealstore.transaction.checkpoint.CheckpointEntries;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.replay.ReplaySnapshot.Summary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * fields of the model. It omits the table of sort keys, which the model evicts differently.
  */
 final class CheckpointContents {
-  private static final int METADATA_TAG = 2 * BucketRange.BUCKET_COUNT;
+  private static final long TABLE_PART_KEY = 0;
   private static final int WRITE_TABLE = 0;
   private static final int CLIENT_TABLE = 2;
   private static final long SLOT_MULTIPLIER = 0xD6E8FEB86659FD93L;
@@ -43,15 +43,12 @@ final class CheckpointContents {
 
   private final List<Map<String, Object>> clientGenerations = new ArrayList<>();
 
-  CheckpointContents(byte[] manifest, List<Decision> decisions, ModelRecords records) {
+  CheckpointContents(FileManifest manifest, UploadedFiles uploads, ModelRecords records) {
     this.records = records;
-    this.startOffset = CheckpointEntries.decodeManifestHeader(manifest).startOffset();
-    this.buckets = CheckpointEntries.decodeManifestHeader(manifest).buckets();
-    var cursor = new FragmentCursor(manifest);
-    cursor.advance();
-    ChunkList chunks = decodeRecord(ChunkList.class, getFragment(manifest, cursor));
-    for (long offset : chunks.offsets()) {
-      readChunk(decisions.get(Math.toIntExact(offset - 1)).entry());
+    this.startOffset = manifest.header().startOffset();
+    this.buckets = manifest.header().buckets();
+    for (CheckpointFile file : manifest.files()) {
+      readFile(uploads.getContents(file.stored()), file.indexBytes());
     }
     addGenerations("conflicts", writeGenerations);
     addGenerations("clients", clientGenerations);
@@ -83,27 +80,32 @@ final class CheckpointContents {
     return versionsByKey.getOrDefault(RecordSource.KEYS.get(keyIndex), 0L);
   }
 
-  private void readChunk(byte[] chunk) {
-    for (var cursor = new FragmentCursor(chunk); cursor.advance(); ) {
-      if (cursor.getTag() == METADATA_TAG) {
-        readPart(decompressFragment(chunk, cursor));
-      } else {
-        readRecords(decompressFragment(chunk, cursor));
+  boolean hasTables() {
+    return buckets.equals(BucketRange.NONE);
+  }
+
+  private void readFile(byte[] contents, int indexBytes) {
+    BlockIndex index =
+        decodeRecord(
+            BlockIndex.class,
+            decompressFrame(contents, contents.length - indexBytes, contents.length));
+    for (int block = 0; block < index.keys().length; block++) {
+      long start = block == 0 ? 0 : index.endPositions()[block - 1];
+      ByteBuffer input = decompressFrame(contents, start, index.endPositions()[block]);
+      if (!hasTables()) {
+        readRecords(input);
+      } else if (index.keys()[block] == TABLE_PART_KEY) {
+        readPart(input);
       }
     }
   }
 
+  /** A later layer replaces a record. The model has neither deletes nor expiry. */
   private void readRecords(ByteBuffer input) {
-    byte[] prefix = {};
     while (input.hasRemaining()) {
       long version = input.getLong();
       int valueSize = input.getInt();
-      int prefixSize = input.getChar();
-      int sortKeySize = input.getChar();
-      prefix = prefixSize > 0 ? readBytes(input, prefixSize) : prefix;
-      var key = ByteBuffer.allocate(prefix.length + sortKeySize);
-      key.put(prefix).put(readBytes(input, sortKeySize));
-      versionsByKey.put(Key.wrapEncoded(key.array()), version);
+      versionsByKey.put(Key.wrapEncoded(readBytes(input, input.getChar())), version);
       input.position(input.position() + valueSize);
     }
   }
@@ -180,14 +182,8 @@ final class CheckpointContents {
     }
   }
 
-  private static ByteBuffer getFragment(byte[] entry, FragmentCursor cursor) {
-    return Entries.wrap(entry)
-        .limit(cursor.getOffset() + cursor.getSize())
-        .position(cursor.getOffset());
-  }
-
-  private static ByteBuffer decompressFragment(byte[] chunk, FragmentCursor cursor) {
-    byte[] frame = readBytes(getFragment(chunk, cursor), cursor.getSize());
+  private static ByteBuffer decompressFrame(byte[] contents, long start, long end) {
+    byte[] frame = Arrays.copyOfRange(contents, (int) start, (int) end);
     return Entries.wrap(Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame)));
   }
 

@@ -1,5 +1,7 @@
 package io.sealstore.simulator.conformance;
 
+import io.sealstore.simulator.UploadedFiles;
+import io.sealstore.transaction.checkpoint.CheckpointEntries;
 import io.sealstore.Position;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.simulator.oracle.LogOracle.Decision;
@@ -15,11 +17,13 @@ import java.util.stream.IntStream;
 final class CheckpointTranslator {
   private final Trace trace;
   private final Driver driver = new Driver();
+  private final UploadedFiles uploads = new UploadedFiles();
   private final ReleasedLog log;
 
   private CheckpointTranslator(Trace trace) {
     this.trace = trace;
     this.log = new ReleasedLog(driver, trace.decisions());
+    trace.events().forEach(event -> uploads.observeMessage(event.message()));
   }
 
   static Driver translateTrace(Trace trace) {
@@ -30,7 +34,7 @@ final class CheckpointTranslator {
     List<Decision> manifests =
         trace.decisions().stream()
             .filter(decision -> decision.entry() != null)
-            .filter(decision -> EntryKind.of(decision.entry()).isManifest())
+            .filter(decision -> EntryKind.of(decision.entry()) == EntryKind.FILE_MANIFEST)
             .toList();
     driver.addDefine("CHECKPOINT_COUNT", Math.max(1, manifests.size()));
     driver.addInclude("checkpoint.pml");
@@ -54,11 +58,11 @@ final class CheckpointTranslator {
 
   private void translateCheckpoint(int index, Decision manifest) {
     log.visitRecords(manifest.offset(), log::releaseRecord);
-    var contents = new CheckpointContents(manifest.entry(), trace.decisions(), log.records);
+    var contents = new CheckpointContents(CheckpointEntries.decodeManifest(manifest.entry()), uploads, log.records);
     log.advanceReader(index, Position.getSnapshotAt(contents.getStartOffset()));
     // The keys are of one partition, so a slice has all of them or none.
     boolean hasRecords = contents.containsKey(RecordSource.KEYS.getFirst());
-    boolean hasTables = EntryKind.of(manifest.entry()) == EntryKind.CHECKPOINT_MANIFEST;
+    boolean hasTables = contents.hasTables();
     driver.addAction(
         "start_writer",
         index,

@@ -1,10 +1,9 @@
 package io.sealstore.simulator.fuzz;
 
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.message.LogMessage.Trim;
-import io.sealstore.simulator.oracle.LogOracle.Decision;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
@@ -15,12 +14,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The target for anchors, manifests and chunks. The first byte of an input selects one part of a
+ * The target for anchors and files. The first byte of an input selects one part of a
  * real checkpoint of two shards, and the rest replaces that part.
  */
 final class CheckpointDecoders {
   private static final byte[] ANCHOR = Samples.INSTANCE.getMessages(Trim.class).getLast().anchor();
-  private static final List<Decision> ENTRIES = listEntries();
+  private static final List<StoredFile> FILES = new CheckpointSet(ANCHOR).listFiles();
 
   private CheckpointDecoders() {}
 
@@ -45,11 +44,9 @@ final class CheckpointDecoders {
       new CheckpointSet(parts.getLast())
           .loadBuckets(
               BucketRange.ALL,
-              (_, offset, tags, consumer) ->
-                  consumer.accept(Entries.selectFragments(findEntry(parts, offset), tags)),
-              (file, _, _) -> {
-                throw new MalformedDataException("file=" + file + " does not exist");
-              },
+              (_, offset, _, _) -> { throw new MalformedDataException("offset=" + offset + " has no entry"); },
+(file, position, sizeBytes) -> readRange(parts, file, position, sizeBytes),
+              
               replayer,
               store);
       // The next checkpoint must be able to write whatever was accepted.
@@ -57,27 +54,18 @@ final class CheckpointDecoders {
     }
   }
 
-  /** Storage nodes and backups hold only well-formed entries. */
-  private static byte[] findEntry(List<byte[]> parts, long offset) {
-    return IntStream.range(0, ENTRIES.size())
-        .filter(index -> ENTRIES.get(index).offset() == offset)
-        .mapToObj(parts::get)
-        .filter(Entries::isWellFormed)
-        .findFirst()
-        .orElseThrow(() -> new MalformedDataException("offset=" + offset + " has no entry"));
+  /** Storage nodes and backups return whole ranges of the files that they have. */
+  private static byte[] readRange(List<byte[]> parts, StoredFile file, long position, int sizeBytes) {
+    if (!FILES.contains(file) || position < 0 || sizeBytes < 0 || position > file.sizeBytes() - sizeBytes) {
+      throw new MalformedDataException("position=" + position + " is not in file=" + file);
+    }
+    byte[] contents = Arrays.copyOf(parts.get(FILES.indexOf(file)), (int) file.sizeBytes());
+    return Arrays.copyOfRange(contents, (int) position, (int) position + sizeBytes);
   }
 
   private static List<byte[]> listParts() {
-    List<byte[]> parts = new ArrayList<>(ENTRIES.stream().map(Decision::entry).toList());
+    List<byte[]> parts = new ArrayList<>(FILES.stream().map(Samples.INSTANCE.uploads::getContents).toList());
     parts.add(ANCHOR);
     return parts;
-  }
-
-  private static List<Decision> listEntries() {
-    var checkpoints = new CheckpointSet(ANCHOR);
-    return Samples.INSTANCE.decisions.stream()
-        .filter(decision -> decision.entry() != null)
-        .filter(decision -> checkpoints.containsEntry(decision.offset(), decision.entry()))
-        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.simulator.fuzz;
 
+import io.sealstore.simulator.UploadedFiles;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
 import io.netty.buffer.ByteBuf;
@@ -54,6 +55,7 @@ final class Samples {
 
   final Map<Class<?>, List<Message>> messagesByType = new LinkedHashMap<>();
   final Map<String, SimulatedDirectory> directoriesByNodeId = new LinkedHashMap<>();
+  final UploadedFiles uploads = new UploadedFiles();
   final List<Decision> decisions;
 
   private Samples(long seed) {
@@ -64,6 +66,7 @@ final class Samples {
               messagesByType
                   .computeIfAbsent(sent.message().getClass(), _ -> new ArrayList<>())
                   .add(sent.message()));
+      cluster.getNetwork().observeSends(sent -> uploads.observeMessage(sent.message()));
       var workload = Workload.startWorkload(cluster);
       cluster.waitUntil(() -> workload.getCommitCount() >= 100, RECOVERY_TIMEOUT);
       cluster.getSequencer().kill();
