@@ -13,7 +13,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
-import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -91,12 +91,12 @@ class LogCapacityScenarioTest {
     assertThat(getStoredBytes(0)).isCloseTo(getStoredBytes(1), within(DATA_BYTES / 4));
   }
 
-  /** The readers' entries are held, so the checkpoint falls behind until the disks are full. */
+  /** The readers' uploads are held, so the checkpoint falls behind until the disks are full. */
   @Test
   void refusesCommitsByPriorityBeforeDisksAreFull() {
     startCluster(1, settings -> settings.withLogCapacity(5 * DATA_BYTES));
     commitRecords(3 * RECORD_COUNT);
-    MessageRule chunks = holdCheckpointsBeforeTrim();
+    MessageRule uploads = holdCheckpointsBeforeTrim();
     Map<Priority, Integer> requestCounts = new EnumMap<>(Priority.class);
     cluster
         .getNetwork()
@@ -123,7 +123,7 @@ class LogCapacityScenarioTest {
                 .mapToLong(node -> node.getCounter("gateway_checkpoint_refusals"))
                 .sum())
         .isGreaterThan(roundCount / 10);
-    chunks.releaseMessages();
+    uploads.releaseMessages();
     cluster.runFor(Duration.ofSeconds(3));
     commitRecords(RECORD_COUNT);
   }
@@ -139,9 +139,7 @@ class LogCapacityScenarioTest {
     return cluster
         .getNetwork()
         .holdMessages(sent ->
-            sent.senderId().startsWith("reader")
-                && sent.message() instanceof GrantRequest request
-                && request.entryBytes() > RECORD_BYTES);
+            sent.message() instanceof StoreFile);
   }
 
   private CompletableFuture<?> startPut(Priority priority, int index) {

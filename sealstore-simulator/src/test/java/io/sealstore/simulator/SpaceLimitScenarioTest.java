@@ -220,7 +220,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("checkpoint-reserve-exhausted: no slice is smaller than a partition")
   void resumesCommitsAfterManyFailuresOfCheckpointOfOnePartition() {
     ClusterSpec spec = withCheckpointInterval(SPEC, 1 << 30);
     try (var cluster = startOnSharedFileSystem(spec, 1, /* hasBudget= */ false)) {
@@ -250,7 +249,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("copies share files with new entries, which delays their deletion")
   void repairsSpareOnDiskOfRecommendedSize() {
     ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 1), 64 << 10);
     try (var cluster = createCluster(spec, SimulatedDirectory.SECTOR_BYTES)) {

@@ -45,7 +45,7 @@ final class FileCleaner {
   }
 
   private void deleteObsoleteFiles() {
-    files.setMinUploadOffset(list.getLiveFiles().minUploadOffset());
+    files.classifyFiles(list::isObsolete);
     List<StoredFile> obsoleteFiles = files.listCopies().stream().filter(list::isObsolete).toList();
     obsoleteOffsetsByFile.keySet().retainAll(Set.copyOf(obsoleteFiles));
     for (StoredFile file : obsoleteFiles) {

@@ -3,10 +3,10 @@ package io.sealstore.protocol.log;
 /**
  * How much log a storage node can hold.
  *
- * @param storedBytes the size of the node's log
+ * @param storedBytes the size of the node's log and of its replaced files
  * @param capacityBytes the size of the log at which the disk will count as full
  * @param entryOverheadBytes the most disk space that an entry takes beyond its size
- * @param fitsCheckpoint whether a log of only one checkpoint would be within the capacity
+ * @param fitsCheckpoint whether the disk would not be full after a full checkpoint and its trim
  * @param acceptsDeletes whether the free space exceeds what a checkpoint needs, failures included
  * @param acceptsCopies false if the free space may be too little for the copies of an epoch change
  */

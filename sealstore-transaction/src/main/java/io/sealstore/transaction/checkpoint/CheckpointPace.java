@@ -14,7 +14,7 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
   static final double DEADLINE_INTERVALS = 0.5;
 
   /** The rest of the capacity covers late checkpoints, their files and the trim's granularity. */
-  private static final double PLANNED_CAPACITY_SHARE = 0.6;
+  private static final double PLANNED_CAPACITY_SHARE = 0.45;
 
   /** From this share on, gateways refuse more and more commits. */
   private static final double SLOWDOWN_CAPACITY_SHARE = 0.85;

@@ -191,7 +191,7 @@ final class CheckpointScheduler {
     checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
     pace = CheckpointPace.create(settings, checkpointBytes, diskPressure.getBudget());
     context.health().slowdownPercent =
-        catalog.isComplete() || diskPressure.isFull()
+        (catalog.isComplete() && !needsTables(now)) || diskPressure.isFull()
             ? 0
             : pace.computeSlowdownPercent(catalog.getBase(BucketRange.ALL).getStart(), now);
     boolean canWrite = canWrite(now);
@@ -289,7 +289,7 @@ final class CheckpointScheduler {
           1 + sources.stream().mapToLong(each -> state.estimateRecordBytes(each.buckets())).sum();
       if (canAddWriter()) {
         List<Slice> slices =
-            new SlicePlanner(settings, catalog, state, buckets).listSlices(share.buckets);
+            new SlicePlanner(settings, catalog, state, buckets, isLimitedByDisks(), diskPressure.isFull()).listSlices(share.buckets);
         (share.rank % 2 == 0 ? slices : slices.reversed())
             .stream()
                 .filter(slice ->

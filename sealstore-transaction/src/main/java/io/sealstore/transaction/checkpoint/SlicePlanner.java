@@ -19,6 +19,7 @@ final class SlicePlanner {
   // vary by slice, so that no checkpoint rewrites all of them.
   private static final double MIN_SIZE_RATIO = 1.5;
   private static final int MIN_LAYER_LIMIT = 12;
+  private static final double SMALL_DISK_RATIO_SHARE = 0.4;
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
   /**
@@ -32,12 +33,18 @@ final class SlicePlanner {
   private final CheckpointCatalog catalog;
   private final CheckpointedState state;
   private final long maxSliceBytes;
+  private final boolean hasSmallDisks;
+  private final boolean hasFullDisks;
 
   SlicePlanner(
       CheckpointSettings settings,
       CheckpointCatalog catalog,
       CheckpointedState state,
-      BucketRange shard) {
+      BucketRange shard,
+      boolean hasSmallDisks,
+      boolean hasFullDisks) {
+    this.hasFullDisks = hasFullDisks;
+    this.hasSmallDisks = hasSmallDisks;
     this.catalog = catalog;
     this.state = state;
     this.maxSliceBytes =
@@ -67,6 +74,7 @@ final class SlicePlanner {
     long baseSnapshot = Position.getSnapshotAt(source.getStartOffset());
     boolean isFull =
         layers.isEmpty()
+            || hasFullDisks
             || needsRewrite(buckets, layers, recordBytes)
             || !state.store().hasDeletedKeys(buckets, baseSnapshot);
     slices.add(
@@ -88,11 +96,17 @@ final class SlicePlanner {
     return middle;
   }
 
-  private static boolean needsRewrite(
+  /** On small disks, the next delta counts too, and is expected to be as large as the last. */
+  private boolean needsRewrite(
       BucketRange buckets, List<CheckpointFile> layers, long recordBytes) {
     double variation = buckets.from() * GOLDEN_RATIO % 1;
     long layerBytes = layers.stream().mapToLong(layer -> layer.estimatePlainBytes(buckets)).sum();
-    return layerBytes >= (MIN_SIZE_RATIO + variation) * recordBytes
+    double maxRatio = MIN_SIZE_RATIO + variation;
+    if (hasSmallDisks) {
+      maxRatio = 1 + SMALL_DISK_RATIO_SHARE * (maxRatio - 1);
+      layerBytes += layers.size() > 1 ? layers.getLast().estimatePlainBytes(buckets) : 0;
+    }
+    return layerBytes >= maxRatio * recordBytes
         || layers.size() >= MIN_LAYER_LIMIT * (1 + variation);
   }
 }

@@ -10,7 +10,7 @@ final class FileSpace {
   private final FileCatalog catalog;
   private long allocatedBytes;
   private long requestedBytes;
-  private long uploadBytes;
+  private long obsoleteBytes;
   private int transferCount;
 
   FileSpace(Disk disk, FilePool pool, FileCatalog catalog, long allocatedBytes) {
@@ -29,13 +29,13 @@ final class FileSpace {
     return allocatedBytes + requestedBytes;
   }
 
-  /** Returns the size of the files of the unfinished checkpoint, which has used its reserve. */
-  long getUploadBytes() {
-    return uploadBytes;
+  /** Returns the size of the files that only await their deletion. */
+  long getObsoleteBytes() {
+    return obsoleteBytes;
   }
 
-  void setUploadBytes(long sizeBytes) {
-    uploadBytes = sizeBytes;
+  void setObsoleteBytes(long sizeBytes) {
+    obsoleteBytes = sizeBytes;
   }
 
   /** Returns whether a queued task will change the allocated size. */

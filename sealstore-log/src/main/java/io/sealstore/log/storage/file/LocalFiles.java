@@ -1,5 +1,6 @@
 package io.sealstore.log.storage.file;
 
+import java.util.function.Predicate;
 import static io.sealstore.log.Invariants.checkInvariant;
 
 import io.sealstore.log.disk.Directory;
@@ -45,7 +46,7 @@ public final class LocalFiles {
 
   private final List<Runnable> damageListeners = new ArrayList<>();
   private final Counter damageCount;
-  private long minUploadOffset = Long.MAX_VALUE;
+  private Predicate<StoredFile> isObsolete = _ -> false;
 
   LocalFiles(
       Metrics metrics,
@@ -117,10 +118,10 @@ public final class LocalFiles {
     return space.getTotalBytes();
   }
 
-  /** Files from this upload offset on belong to the unfinished checkpoint. */
-  public void setMinUploadOffset(long offset) {
-    minUploadOffset = offset;
-    updateUploadBytes();
+  /** Obsolete files do not lower the capacity of the log. */
+  public void classifyFiles(Predicate<StoredFile> newIsObsolete) {
+    isObsolete = newIsObsolete;
+    countObsoleteBytes();
   }
 
   public void addDamageListener(Runnable listener) {
@@ -145,7 +146,6 @@ public final class LocalFiles {
   /** Starts a new copy of {@code file}, which replaces the present one when it is complete. */
   public PartialFile createFile(StoredFile file) {
     checkInvariant(busyFiles.add(file), "file=%s is being written or deleted", file);
-    updateUploadBytes();
     PagedFile pagedFile = getPagedFile(file);
     return new PartialFile(
         disk,
@@ -156,7 +156,7 @@ public final class LocalFiles {
           if (isComplete && copies.put(file, new Copy()) != null) {
             fileSpace.recordReplacement(pagedFile.getDiskBytes());
           }
-          updateUploadBytes();
+          countObsoleteBytes();
         });
   }
 
@@ -170,7 +170,7 @@ public final class LocalFiles {
     Runnable onDeleted =
         () -> {
           busyFiles.remove(file);
-          updateUploadBytes();
+          countObsoleteBytes();
         };
     // A queued read would create the file again.
     disk.submit(
@@ -214,11 +214,7 @@ public final class LocalFiles {
     }
   }
 
-  private void updateUploadBytes() {
-    fileSpace.setUploadBytes(
-        streamAllFiles()
-            .filter(file -> file.uploadOffset() >= minUploadOffset)
-            .mapToLong(file -> getPagedFile(file).getDiskBytes())
-            .sum());
+  private void countObsoleteBytes() {
+    fileSpace.setObsoleteBytes(streamAllFiles().filter(isObsolete).mapToLong(file -> getPagedFile(file).getDiskBytes()).sum());
   }
 }

@@ -18,11 +18,11 @@ import org.slf4j.LoggerFactory;
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
 
-  /** A checkpoint, and a quarter for its framing and for the slices that failed writers repeat. */
-  private static final double CHECKPOINT_RESERVE_FACTOR = 1.25;
+  /** A full checkpoint, and a half for the files that it replaces or that failed writers leave. */
+  private static final double CHECKPOINT_RESERVE_FACTOR = 1.5;
 
   /** Below this, only deletes and commits in flight are stored. */
-  private static final double DELETE_RESERVE_FACTOR = 1.5;
+  private static final double DELETE_RESERVE_FACTOR = 1.75;
 
   /** The reserve is at least this part of the log. */
   private static final double MIN_RESERVE_SHARE = 0.25;
@@ -162,11 +162,11 @@ final class SpaceMonitor {
     long minBytes =
         (settings.shareCount() > 1 ? 2 : 3) * settings.minFreeBytes()
             + usedBytes
-            + files.getAllocatedBytes()
+            + getLiveFileBytes()
             + Math.max(reserveBytes, (long) (MIN_RESERVE_SHARE * usedBytes));
     long fileBytes = Math.min(computeFileBytes(minBytes), getMaxFileBytes());
 
-    long maxBytes = keepsTrimmedFiles ? Long.MAX_VALUE : 2 * minBytes - files.getAllocatedBytes();
+    long maxBytes = keepsTrimmedFiles ? Long.MAX_VALUE : 2 * minBytes - getLiveFileBytes();
     if (context.environment().getNanoTime() < contentionEndNanos) {
       maxBytes = minBytes + Math.max(settings.minFileBytes(), fileBytes / 4);
     }
@@ -206,12 +206,13 @@ final class SpaceMonitor {
     checkFullness();
     double reservedBytes =
         1.5 * settings.minFreeBytes() + computeReserveBytes(CHECKPOINT_RESERVE_FACTOR);
+    // Replaced files use the reserve. They lower the headroom, so that readers drop them in time.
     context.health().disk =
         new DiskSpace(
-            getUsedBytes(),
+            getUsedBytes() + files.getObsoleteBytes(),
             capacityBytes,
             ENTRY_FRAMING_BYTES + settings.blockBytes(),
-            /* fitsCheckpoint= */ capacityBytes > 0,
+            /* fitsCheckpoint= */ fitsFullCheckpoint(),
             /* acceptsDeletes= */ getFreeBytes() >= reservedBytes,
             /* acceptsCopies= */ hasSpaceForRecovery(settings.minFreeBytes() / 4));
     if (getFreeBytes() >= settings.minFreeBytes()) {
@@ -240,16 +241,21 @@ final class SpaceMonitor {
 
   /** Leaves room for deletes, and for the checkpoints that the next trim may need. */
   private long getCapacityBytes() {
-    double sizeBytes = totalBytes - files.getUsedBytes() - 2.0 * settings.minFreeBytes();
-    double maxLogBytes = (sizeBytes + files.getUploadBytes()) / (1 + MIN_RESERVE_SHARE);
+    double sizeBytes = totalBytes - getLiveFileBytes() - 2.0 * settings.minFreeBytes();
+    double maxLogBytes = sizeBytes / (1 + MIN_RESERVE_SHARE);
     return (long)
         Math.max(0, Math.min(sizeBytes - computeReserveBytes(DELETE_RESERVE_FACTOR), maxLogBytes));
   }
 
-  /** The files that a checkpoint has uploaded count toward its reserve, up to its expected size. */
+  /** Returns whether an empty log would fit after a checkpoint that replaces all files. */
+  private boolean fitsFullCheckpoint() {
+    return DELETE_RESERVE_FACTOR * reserve.getCheckpointBytes() < totalBytes - 2.0 * settings.minFreeBytes();
+  }
+
+  /** A full checkpoint replaces the live files one by one, so it can reuse their space. */
   private long computeReserveBytes(double factor) {
     long checkpointBytes = reserve.getCheckpointBytes();
-    return (long) (factor * checkpointBytes) - Math.min(checkpointBytes, files.getUploadBytes());
+    return (long) (factor * checkpointBytes) - Math.min(checkpointBytes, getLiveFileBytes());
   }
 
   private long computeFileBytes(long capacityBytes) {
@@ -258,6 +264,10 @@ final class SpaceMonitor {
         sizeBytes - sizeBytes % settings.blockBytes(),
         settings.minFileBytes(),
         settings.maxFileBytes());
+  }
+
+  private long getLiveFileBytes() {
+    return files.getUsedBytes() - files.getObsoleteBytes();
   }
 
   private long getUsedBytes() {
