@@ -113,6 +113,7 @@ class BackupTest {
           files.filter(BackupTest::isCheckpointFile).map(file -> "" + file.getFileName()).toList();
     }
     List<String> names = new ArrayList<>(List.of("log-000000", "log-000001", "manifest"));
+    Files.copy(backup.resolve("checkpoint"), copy.resolve("checkpoint"));
     for (String name : Stream.concat(checkpointNames.stream(), names.stream()).toList()) {
       Files.copy(backup.resolve(name), copy.resolve(name));
     }
