@@ -11,6 +11,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Backup and restore](decisions/backup.md)
 - [Change feed](decisions/change-feed.md)
 - [Checking log time and deadline keys](decisions/checking-log-time.md)
+- [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [Checkpoints, trim and restore](decisions/checkpoints.md)
 - [The client's core](decisions/client-core.md)
 - [The cost of the clients](decisions/client-cost.md)
@@ -74,11 +75,11 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Resetting log time after the clocks were ahead](decisions/reset-of-log-time.md)
 - [States that a restore or backup must declare](decisions/restore-and-backup-markers.md)
 - [Keeping a restore apart from clients and from the old log](decisions/restore-isolation.md)
-- [Rolling checkpoints](decisions/rolling-checkpoints.md)
+- [Rolling checkpoints](decisions/rolling-checkpoints.md): **superseded** by [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Conflicts of scans](decisions/scan-conflicts.md)
 - [The packets at the sequencer's machine](decisions/sequencer-packets.md)
-- [A reader restarts from its own files](decisions/shard-files.md)
+- [A reader restarts from its own files](decisions/shard-files.md): **superseded** by [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [The simulator](decisions/simulator.md)
 - [Slow machines](decisions/slow-machines.md): **superseded** in part by [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Socket I/O and batch policies](decisions/socket-io.md)

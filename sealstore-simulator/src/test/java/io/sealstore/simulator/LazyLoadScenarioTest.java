@@ -172,7 +172,11 @@ class LazyLoadScenarioTest {
   void continuesChangeFeedFromBeforeCheckpoint() {
     Position start = write(writes -> writes.put(HOLD, new byte[1]));
     write(writes -> writes.addToCounter(Key.of("stock", "a"), 7, 0));
-    runCheckpoint();
+    long offset = cluster.getLogOracle().getEndOffset();
+    while (reader.getMetric("checkpoint_start_offset") < offset) {
+      write(writes -> writes.put(Key.of("filler", "a"), new byte[20_000]));
+      cluster.runFor(Duration.ofMillis(100));
+    }
     Supplier<ChangePage> feed =
         () ->
             cluster.waitForResult(
@@ -186,18 +190,18 @@ class LazyLoadScenarioTest {
         .isEqualTo(page.transactions());
   }
 
-  /** Only a request causes a checkpoint. Its steps are small, so a load takes many reads. */
+  /** Only a request or a filler causes a checkpoint. Small steps make a load take many reads. */
   private static ClusterSpec createSpec() {
     ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
     CheckpointSettings defaults = CheckpointSettings.DEFAULT;
     var checkpoints =
         new CheckpointSettings(
-            defaults.minLogBytes(),
+            /* minLogBytes= */ 100_000,
             defaults.maxReplayBytes(),
             /* stepBytes= */ 256,
             defaults.minBytesPerSecond(),
             defaults.takeoverDelayNanos(),
-            defaults.minTrimDelayNanos());
+            /* minTrimDelayNanos= */ Duration.ofMinutes(1).toNanos());
     return spec.withSettings(spec.settings().withCheckpoints(checkpoints));
   }
 

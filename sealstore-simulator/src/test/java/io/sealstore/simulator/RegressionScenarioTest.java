@@ -4,7 +4,6 @@ import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
-import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.simulator.fault.LastingFaults;
@@ -55,14 +54,13 @@ class RegressionScenarioTest {
     }
   }
 
-  /** Only another shard has a checkpoint, so the restore needs no entry, and thus no layout. */
+  /** The log has no checkpoint, so the restore needs no entry, and thus no layout. */
   @Test
   void sendsTrimOnlyToStorageBeforeReaderKnowsLayout() {
     try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0))) {
       SimulatedNode reader = cluster.getNode("reader-0");
       reader.kill();
       cluster.getNode("reader-2").kill();
-      cluster.getOperator().sendRequest("reader-1", CheckpointRequest::new);
       cluster.runFor(Duration.ofSeconds(5));
       SimulatedNetwork network = cluster.getNetwork();
       network.holdMessages(

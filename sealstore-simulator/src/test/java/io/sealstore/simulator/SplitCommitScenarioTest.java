@@ -185,7 +185,7 @@ class SplitCommitScenarioTest {
     cluster
         .getOperator()
         .sendRequest(cluster.getNodes(Role.READER).getFirst().getId(), CheckpointRequest::new);
-    cluster.waitUntil(() -> countEntries(EntryKind.CHECKPOINT_MANIFEST) > 0, RECOVERY_TIMEOUT);
+    cluster.waitUntil(() -> countEntries(EntryKind.FILE_MANIFEST) > 0, RECOVERY_TIMEOUT);
     verdicts.releaseMessages();
 
     cluster.waitForResult(commit);

@@ -10,6 +10,7 @@ import io.sealstore.client.ChangePage;
 import io.sealstore.client.CommittedTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
@@ -190,7 +191,7 @@ final class FeedSubscriber {
       if (cluster.getLogOracle().getDecision(offset).epoch() == Layout.NONE.epoch()) {
         startOffset = offset;
       }
-      if (entry != null && EntryKind.of(entry) == EntryKind.CHECKPOINT_MANIFEST) {
+      if (entry != null && holdsTables(entry)) {
         startOffset =
             Math.max(startOffset, CheckpointEntries.decodeManifestHeader(entry).startOffset());
       }
@@ -200,6 +201,13 @@ final class FeedSubscriber {
         "position=%s was refused although no checkpoint or gap lies above it",
         new Position(position));
     position = Position.getSnapshotAt(startOffset);
+  }
+
+  private static boolean holdsTables(byte[] entry) {
+    EntryKind kind = EntryKind.of(entry);
+    return kind == EntryKind.CHECKPOINT_MANIFEST
+        || (kind == EntryKind.FILE_MANIFEST
+            && CheckpointEntries.decodeManifestHeader(entry).buckets().equals(BucketRange.NONE));
   }
 
   private static String formatChange(Change change) {

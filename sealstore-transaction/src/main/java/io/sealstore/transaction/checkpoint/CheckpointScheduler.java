@@ -149,7 +149,7 @@ final class CheckpointScheduler {
   }
 
   /** The catalog must already contain {@code manifest}. */
-  void handleManifest(FileManifest manifest) {
+  void handleManifest(long offset, FileManifest manifest) {
     BucketRange covered = manifest.header().buckets();
     boolean isOwn = false;
     for (CheckpointWriter writer : List.copyOf(writers)) {
@@ -169,10 +169,10 @@ final class CheckpointScheduler {
         share.isTakenOver = false;
       }
     }
-    // No open cursor reads these lists: its writer would have been superseded.
+    // Only the manifest that wins has superseded every writer whose cursor reads these lists.
     if (covered.overlaps(buckets)) {
       for (CheckpointCatalog.Source source : catalog.listSources(covered)) {
-        if (source.checkpoint().manifest().equals(manifest)) {
+        if (source.checkpoint().offset() == offset) {
           long snapshot = Position.getSnapshotAt(source.getStartOffset());
           currentState.get().store().discardDeletedKeys(source.buckets(), snapshot);
         }

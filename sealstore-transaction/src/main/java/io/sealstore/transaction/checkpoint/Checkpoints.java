@@ -172,7 +172,7 @@ public final class Checkpoints {
       case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> catalog.addManifest(epoch, offset, entry);
       case FILE_MANIFEST -> {
         catalog.addManifest(epoch, offset, entry);
-        scheduler.handleManifest(CheckpointEntries.decodeManifest(entry));
+        scheduler.handleManifest(offset, CheckpointEntries.decodeManifest(entry));
         checkTimer.arm(0);
       }
       case CHECKPOINT_REQUEST -> {

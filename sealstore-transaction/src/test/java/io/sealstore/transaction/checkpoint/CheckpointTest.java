@@ -18,6 +18,7 @@ import io.sealstore.transaction.replay.RandomRecords;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreFaults;
 import io.sealstore.transaction.store.StoreSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -62,7 +63,7 @@ class CheckpointTest {
   }
 
   @Test
-  void keepsLogSizeFlatWithOneWriterPerStream() {
+  void keepsLogSizeFlatWithOneWriterPerShare() {
     cluster.startReaders(2, 2);
     long maxStoredBytes = 0;
     for (int round = 0; round < 200; round++) {
@@ -107,6 +108,45 @@ class CheckpointTest {
     cluster.assertReadersEqualReference();
 
     cluster.assertReadableSnapshotsEqualReference(FIRST_REPLICA);
+  }
+
+  @Test
+  void replacesChunksOfOlderFormatShardByShard() {
+    appendColdRecords();
+    appendBatches(50);
+    cluster.appendChunkCheckpoint();
+    cluster.startReaders(2, 1);
+    cluster.assertReadersEqualReference();
+    long chunkStartOffset = getMetric(FIRST_REPLICA, "checkpoint_start_offset");
+    cluster.network.setIsolated(getReaderId(1, 0), true);
+    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_start_offset") > chunkStartOffset);
+
+    cluster.startReaders(1, 1);
+
+    cluster.assertReadersEqualReference();
+    cluster.assertReadableSnapshotsEqualReference(FIRST_REPLICA);
+    appendUntilTrimmed();
+    cluster.startReaders(3, 1);
+    cluster.assertReadersEqualReference();
+  }
+
+  @Test
+  void writesOnlyChangesAndBoundsTheLayers() {
+    cluster.startReaders(1, 1);
+    long coldBytes = appendColdRecords();
+    cluster.requestCheckpoint(FIRST_REPLICA);
+    long startBytes = getMetric(FIRST_REPLICA, "checkpoint_written_bytes_total");
+
+    appendUntilTrimmed();
+    long deltaBytes = getMetric(FIRST_REPLICA, "checkpoint_written_bytes_total") - startBytes;
+    for (int round = 0; round < 30; round++) {
+      appendUntilTrimmed();
+      assertThat(cluster.log.files.getStoredBytes()).isLessThan(3 * coldBytes);
+    }
+
+    assertThat(deltaBytes).isLessThan(coldBytes / 2);
+    cluster.startReaders(2, 1);
+    cluster.assertReadersEqualReference();
   }
 
   @Test
@@ -251,6 +291,20 @@ class CheckpointTest {
     List<Mutation> writes = List.of(Mutation.ofPut(COLD_KEY, new byte[8]));
     cluster.appendBatch(List.of(new TransactionRecord(id, 0, 0, ReadSet.EMPTY, writes, List.of())));
     cluster.assertReadersEqualReference();
+  }
+
+  /** Returns the size of the values, which do not compress. */
+  private long appendColdRecords() {
+    var random = new Random(1);
+    List<Mutation> writes = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      byte[] value = new byte[300];
+      random.nextBytes(value);
+      writes.add(Mutation.ofPut(Key.of("archive", "order-" + index), value));
+    }
+    var id = new TransactionId(-1, 0, 1);
+    cluster.appendBatch(List.of(new TransactionRecord(id, 0, 0, ReadSet.EMPTY, writes, List.of())));
+    return 300L * writes.size();
   }
 
   private void assertCheckpointIsCorrectAfterReload(String damagedId) {

@@ -126,7 +126,7 @@ final class MemoryLog {
     sender.send(new StoredEntries(request.requestId(), trimOffset, result));
   }
 
-  private void handleTrim(Trim trim) {
+  void handleTrim(Trim trim) {
     trimOffset = Math.max(trimOffset, trim.trimOffset());
     entries.headMap(trimOffset).clear();
     files.handleTrim(trim);

@@ -13,12 +13,16 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.LayoutMessage.TrimLimit;
+import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.TestNetwork;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.reader.Reader;
 import io.sealstore.transaction.reader.ReaderInternals;
@@ -26,10 +30,12 @@ import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** Readers on a {@link MemoryLog}, and a reference state that replays without checkpoints. */
 final class ReaderCluster implements AutoCloseable {
@@ -89,6 +95,23 @@ final class ReaderCluster implements AutoCloseable {
     referenceStore.flushWrites();
     referenceDigestsByOffset.put(log.getNextOffset(), referenceStore.getDigest());
     log.appendEntry(entry);
+  }
+
+  /** Appends a checkpoint as format version 3 wrote it, and trims the log below it. */
+  void appendChunkCheckpoint() {
+    var header = new ChunkHeader(BucketRange.ALL, log.getNextOffset() - 1);
+    List<byte[]> chunks = ChunkWriter.encodeTableChunks(header, referenceReplayer, 500);
+    int tableChunkCount = chunks.size();
+    chunks.addAll(ChunkWriter.encodeRecordChunks(header, referenceStore, 500));
+    long[] offsets = LongStream.rangeClosed(1, chunks.size()).map(index -> header.startOffset() + index).toArray();
+    long[] epochs = Arrays.stream(offsets).map(_ -> log.getLayout().epoch()).toArray();
+    chunks.forEach(chunk -> log.appendEntry(ChunkWriter.compressChunk(chunk)));
+    log.appendEntry(
+        ChunkWriter.encodeManifest(
+            new ManifestHeader(
+                BucketRange.ALL, header.startOffset(), referenceReplayer.getLogBytes(), 1),
+            new ChunkList(tableChunkCount, epochs, offsets)));
+    log.handleTrim(new Trim(header.startOffset() + 1, 0, new byte[0]));
   }
 
   CheckpointReply requestCheckpoint(String readerId) {
