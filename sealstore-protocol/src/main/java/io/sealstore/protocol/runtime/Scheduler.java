@@ -1,5 +1,8 @@
 package io.sealstore.protocol.runtime;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 /** A monotonic clock with timers. Time affects only timeouts, never an answer. */
 public interface Scheduler {
   /** Returns nanoseconds since a point at or before the start of this incarnation. */
@@ -27,14 +30,20 @@ public interface Scheduler {
   /** A host without threads, such as the simulator, runs a worker's tasks between its events. */
   default Worker createWorker(String name) {
     return new Worker() {
+      // Timers may run in any order.
+      private final Queue<Runnable> tasks = new ArrayDeque<>();
+      private final Queue<Runnable> events = new ArrayDeque<>();
+
       @Override
       public void submitTask(Runnable task) {
-        schedule(0, task);
+        tasks.add(task);
+        schedule(0, () -> tasks.remove().run());
       }
 
       @Override
       public void postEvent(Runnable event) {
-        schedule(0, event);
+        events.add(event);
+        schedule(0, () -> events.remove().run());
       }
     };
   }

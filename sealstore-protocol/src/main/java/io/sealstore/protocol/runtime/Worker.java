@@ -1,6 +1,6 @@
 package io.sealstore.protocol.runtime;
 
-/** A thread that computes for a state machine, concurrently with its events. */
+/** A thread that computes for a state machine. Its tasks, and their events, keep their order. */
 public interface Worker {
   /** For a caller without events. It runs each task and event at once, on the calling thread. */
   Worker DIRECT =
