@@ -73,3 +73,17 @@ An export scanned one snapshot, which a reader keeps only until its shard has ov
 One run at 40 million records, with tolerance 0 and two shards, at a load average of 38 on 32 cores. Closed-loop `onsale`
 ran at 84,000 to 177,000 commits/s (means of 15 s). The scan expired after 33 s and 21 million records. Copying 8 GB
 then took 11 s, and the export of all 30 million seats (6.2 GB, to a memory file system) ended after 121 s.
+
+## Checkpoints in files
+
+Checkpoints left the log, so one pass over it no longer collects them. A backup now copies the files of one anchor on eight threads, beside the log, and
+keeps its trim lease at the start of that checkpoint until they are durable. The lease also delays the deletion of replaced files. These options were reasoned, not measured:
+
+| Question | Options | Choice |
+|---|---|---|
+| A file that an earlier backup has | A hard link saves the space, but one damaged block would then lose every generation since the file was written. A directory of files that all generations share has the same fault, and needs reference counts. | A local copy, checked against the file's hash. It spares the cluster and the network. A generation grows to ten times its checkpoint, so a link would save at most a tenth. |
+| A file of an interrupted run | Its hash may match although a failed fsync has left it only in the page cache. | It is written again from itself. |
+| How to restore | Adopting the files would run at copy speed, but they hold the old versions and cannot end at an arbitrary position. It would also give the tool a second way to write, beside the fence of rule 12. | Unchanged: replay in the tool, and ordinary transactions. A restore therefore still takes time in proportion to the records, and memory for one pass. |
+| When `checkpoint` has erased | The trim offset of a storage node says nothing about its files, and an empty list of obsolete files may only mean that the node has not learned the new list. | The node's list must be as new as its anchor, and have no obsolete file from before the request. |
+
+I first dropped the empty `checkpoint` file from new backups. It holds the entries of the old formats, which an upgraded cluster needs until its first new checkpoint, and one path for both was simpler.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.log.disk.Directory;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
@@ -34,20 +35,34 @@ class ErasureScenarioTest {
       SimulatedCluster.startCluster(
           /* seed= */ 1, ClusterSpec.of(1, 1, 1, 1).withSettings(NodeSettings.DEFAULT));
 
+  private ScenarioClient client;
+
   @BeforeEach
   void putAndDeleteValue() throws IOException {
-    var client = new ScenarioClient(cluster).getApi();
-    cluster.waitForResult(
-        client.runTransaction(transaction -> {
-          transaction.put(KEY, VALUE.getBytes(ISO_8859_1));
-          return CompletableFuture.completedFuture(true);
-        }));
-    cluster.waitForResult(
-        client.runTransaction(transaction -> {
-          transaction.delete(KEY);
-          return CompletableFuture.completedFuture(true);
-        }));
+    client = new ScenarioClient(cluster);
+    putValue();
+    deleteValue();
     assertThat(listFilesWithValue()).isNotEmpty();
+  }
+
+  private void putValue() {
+    cluster.waitForResult(
+        client
+            .getApi()
+            .runTransaction(transaction -> {
+              transaction.put(KEY, VALUE.getBytes(ISO_8859_1));
+              return CompletableFuture.completedFuture(true);
+            }));
+  }
+
+  private void deleteValue() {
+    cluster.waitForResult(
+        client
+            .getApi()
+            .runTransaction(transaction -> {
+              transaction.delete(KEY);
+              return CompletableFuture.completedFuture(true);
+            }));
   }
 
   @Test
@@ -56,6 +71,36 @@ class ErasureScenarioTest {
     runCheckpoint();
 
     assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasesValueThatCheckpointFileHolds() throws IOException {
+    putValue();
+    runCheckpoint();
+    assertThat(listFilesWithValue()).anyMatch(path -> path.contains(Directory.STORED_FILE_PREFIX));
+    deleteValue();
+
+    restartStorageNodes();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasesCheckpointFileFromReplicaThatWasDown() throws IOException {
+    putValue();
+    runCheckpoint();
+    deleteValue();
+    restartStorageNodes();
+    SimulatedNode replica = cluster.getReplicas(0).getFirst();
+    replica.kill();
+    runCheckpoint();
+    assertThat(listFilesWithValue()).anyMatch(path -> path.contains(Directory.STORED_FILE_PREFIX));
+
+    replica.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(listFilesWithValue()).noneMatch(path -> path.contains(Directory.STORED_FILE_PREFIX));
   }
 
   @Test
@@ -136,13 +181,13 @@ class ErasureScenarioTest {
 
   /** The spare stores its repair only through the page with the value. */
   private void drainSpareDuringRepair(boolean isValueTrimmed) {
-    var client = new ScenarioClient(cluster).getApi();
+    var writer = new ScenarioClient(cluster).getApi();
     var random = new Random(1);
     for (int index = 0; index < 20; index++) {
       byte[] padding = new byte[500_000];
       random.nextBytes(padding);
       cluster.waitForResult(
-          client.runTransaction(transaction -> {
+          writer.runTransaction(transaction -> {
             transaction.put(Key.of(ScenarioClient.TABLE, "padding"), padding);
             return CompletableFuture.completedFuture(true);
           }));

@@ -3,10 +3,13 @@ package io.sealstore.simulator;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.disk.Directory;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +35,30 @@ class TrimLeaseScenarioTest {
 
       assertThat(getTrimOffset(cluster)).isEqualTo(leasedOffset);
       cluster.waitUntil(() -> getTrimOffset(cluster) > leasedOffset, RECOVERY_TIMEOUT);
+    }
+  }
+
+  @Test
+  void keepsReplacedFilesUntilTheLeaseExpires() throws IOException {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0))) {
+      var client = new ScenarioClient(cluster);
+      String readerId = cluster.getNodes(Role.READER).getFirst().getId();
+      client.commitRecord(0, 1);
+      cluster.getOperator().sendRequest(readerId, CheckpointRequest::new);
+      cluster.waitUntil(() -> getTrimOffset(cluster) > 1, RECOVERY_TIMEOUT);
+      cluster.runFor(Duration.ofSeconds(2));
+      List<String> leasedFiles = listStoredFiles(cluster);
+      sendLease(cluster, getTrimOffset(cluster));
+      client.commitRecord(0, 2);
+
+      cluster.getOperator().sendRequest(readerId, CheckpointRequest::new);
+      cluster.runFor(LEASE.minusSeconds(1));
+
+      assertThat(listStoredFiles(cluster))
+          .containsAll(leasedFiles)
+          .hasSizeGreaterThan(leasedFiles.size());
+      cluster.runFor(Duration.ofSeconds(5));
+      assertThat(listStoredFiles(cluster)).doesNotContainAnyElementsOf(leasedFiles);
     }
   }
 
@@ -121,6 +148,12 @@ class TrimLeaseScenarioTest {
           .sendRequest(
               node.getId(), _ -> new TrimLease(/* requestId= */ 1, offset, LEASE.toMillis()));
     }
+  }
+
+  private static List<String> listStoredFiles(SimulatedCluster cluster) throws IOException {
+    return cluster.getReplicas(0).getFirst().getDirectory().listFiles().stream()
+        .filter(name -> name.startsWith(Directory.STORED_FILE_PREFIX))
+        .toList();
   }
 
   private static long getTrimOffset(SimulatedCluster cluster) {
