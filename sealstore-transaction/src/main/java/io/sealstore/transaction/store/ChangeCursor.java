@@ -17,6 +17,7 @@ public final class ChangeCursor {
   /** The base of a copy of all records, which needs no tombstones. */
   public static final long NO_BASE = 0;
 
+  private final RecordStore store;
   private final VerifyingCursor cursor;
   private final DeletedKeys deletedKeys;
   private final long baseSnapshot;
@@ -29,9 +30,9 @@ public final class ChangeCursor {
   private long visitedBytes;
   private boolean lacksTombstones;
 
-  ChangeCursor(
-      VerifyingCursor cursor, BucketRange buckets, DeletedKeys deletedKeys, long baseSnapshot) {
-    this.cursor = cursor;
+  ChangeCursor(RecordStore store, BucketRange buckets, DeletedKeys deletedKeys, long baseSnapshot) {
+    this.store = store;
+    this.cursor = store.openVerifyingCursor(buckets);
     this.deletedKeys = deletedKeys;
     this.baseSnapshot = baseSnapshot;
     this.bucket = buckets.from();
@@ -44,6 +45,7 @@ public final class ChangeCursor {
    * @return whether records may remain
    */
   public boolean visitChanges(int maxVisitCount, int maxBytes, MutationSink sink) {
+    store.flushWrites();
     // A delete behind the cursor belongs to the next copy.
     addTombstones(key -> !cursor.hasVisited(key));
     long endBytes = visitedBytes + maxBytes;

@@ -126,6 +126,7 @@ class CheckpointTest {
     cluster.assertReadersEqualReference();
     cluster.assertReadableSnapshotsEqualReference(FIRST_REPLICA);
     appendUntilTrimmed();
+    cluster.network.setIsolated(getReaderId(1, 0), false);
     cluster.startReaders(3, 1);
     cluster.assertReadersEqualReference();
   }
