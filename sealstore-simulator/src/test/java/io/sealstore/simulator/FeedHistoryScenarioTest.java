@@ -29,9 +29,13 @@ class FeedHistoryScenarioTest {
 
   @BeforeEach
   void restartOneReader() {
-    while (pausedReader.getMetric("checkpoint_start_offset") < 2) {
-      client.commitRecord(0, 10_000);
-      cluster.runFor(Duration.ofMillis(100));
+    // A checkpoint keeps the verdicts since the previous one, so only the second lacks any.
+    for (int count = 0; count < 2; count++) {
+      long startOffset = pausedReader.getMetric("checkpoint_start_offset");
+      while (pausedReader.getMetric("checkpoint_start_offset") < startOffset + 2) {
+        client.commitRecord(0, 10_000);
+        cluster.runFor(Duration.ofMillis(100));
+      }
     }
     cluster.runFor(Duration.ofSeconds(3));
     pausedReader.pause();

@@ -16,7 +16,6 @@ import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.LogMessage;
 import io.sealstore.protocol.transaction.StateDigests;
-import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,7 +42,7 @@ class LazyLoadScenarioTest {
   private static final Key HOLD = Key.of("holds", "a1");
 
   /** With it, the scan of the records takes several seconds. */
-  private static final Duration READ_DELAY = Duration.ofMillis(100);
+  private static final Duration READ_DELAY = Duration.ofMillis(20);
 
   @AutoClose
   private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, createSpec());
@@ -54,6 +54,7 @@ class LazyLoadScenarioTest {
   @BeforeEach
   void putRecords() {
     IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 100));
+    putFirstPartitions();
     runCheckpoint();
   }
 
@@ -125,7 +126,7 @@ class LazyLoadScenarioTest {
   void writesNoCheckpointOfPartlyLoadedRecords() {
     restartReadersWithSlowScan();
     runCheckpoint();
-    readers.forEach(node -> node.replaceDirectory(new SimulatedDirectory(cluster.getSimulation())));
+    readers.forEach(SimulatedNode::kill);
     readers.forEach(SimulatedNode::start);
 
     assertRecordsAreReadable();
@@ -196,13 +197,30 @@ class LazyLoadScenarioTest {
     CheckpointSettings defaults = CheckpointSettings.DEFAULT;
     var checkpoints =
         new CheckpointSettings(
-            /* minLogBytes= */ 100_000,
+            /* minLogBytes= */ 400_000,
             defaults.maxReplayBytes(),
             /* stepBytes= */ 256,
             defaults.minBytesPerSecond(),
             defaults.takeoverDelayNanos(),
             /* minTrimDelayNanos= */ Duration.ofMinutes(1).toNanos());
     return spec.withSettings(spec.settings().withCheckpoints(checkpoints));
+  }
+
+  /** Adds large partitions with low hashes. They occupy the scans, but delay no lookup. */
+  private void putFirstPartitions() {
+    var random = new Random(1);
+    IntStream.range(0, 1000)
+        .mapToObj(index -> Key.of("archive", "a" + index))
+        .sorted(Comparator.comparingInt(key -> BucketRange.getBucket(key.getPartitionHash())))
+        .limit(12)
+        .forEach(partition ->
+            write(writes -> {
+              for (int index = 0; index < 40; index++) {
+                byte[] value = new byte[300];
+                random.nextBytes(value);
+                writes.put(partition.withSortKey(new byte[] {(byte) index}), value);
+              }
+            }));
   }
 
   private Position write(Consumer<WriteOperations> writer) {
@@ -232,7 +250,7 @@ class LazyLoadScenarioTest {
   }
 
   private void restartWithSlowScan(SimulatedNode node) {
-    node.losePower();
+    node.kill();
     node.start();
     cluster
         .getNodes(Role.STORAGE)

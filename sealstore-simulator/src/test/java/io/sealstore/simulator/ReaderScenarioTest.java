@@ -12,6 +12,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.LogMessage.PushEntry;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.Trim;
@@ -42,7 +43,7 @@ class ReaderScenarioTest extends LoadedScenario {
   void restartsRestoreThatTrimOvertakes() {
     waitForTrimOfCurrentLog();
     MessageRule heldReads =
-        holdMessages(ReadEntries.class, sent -> sent.senderId().equals(reader.getId()));
+        holdMessages(FileMessage.ReadFile.class, sent -> sent.senderId().equals(reader.getId()));
     reader.kill();
     reader.start();
     waitForMessage(heldReads);

@@ -29,7 +29,7 @@ import java.util.function.Predicate;
  * node, which may be a former member. A storage node returns only bytes that pass its checksums.
  */
 public final class FileReader {
-  /** After this long the next node is asked too. */
+  /** After this long without any reply the next node is asked too. A busy node is left alone. */
   private static final long HEDGE_DELAY_NANOS = 3 * Timing.RETRY_INTERVAL_NANOS;
 
   /** A slow link may need this long for the replies that are queued on it. */
@@ -58,6 +58,7 @@ public final class FileReader {
   /** Until then, a node that was slow or unreachable is asked last. */
   private final Map<String, Long> penaltyEndNanosByNode = new HashMap<>();
 
+  private final Map<String, Long> replyNanosByNode = new HashMap<>();
   private int readCount;
 
   public FileReader(NodeContext context) {
@@ -134,6 +135,7 @@ public final class FileReader {
     if (request == null) {
       return;
     }
+    replyNanosByNode.put(request.nodeId(), environment.getNanoTime());
     Read read = request.read();
     read.pendingRequestCount--;
     if (data.bytes().length != read.range.sizeBytes()) {
@@ -153,7 +155,9 @@ public final class FileReader {
       Request request = requests.get(requestId);
       if (request != null
           && !request.isHedged()
-          && nowNanos - request.sendNanos() >= HEDGE_DELAY_NANOS) {
+          && nowNanos - request.sendNanos() >= HEDGE_DELAY_NANOS
+          && nowNanos - replyNanosByNode.getOrDefault(request.nodeId(), request.sendNanos())
+ >= HEDGE_DELAY_NANOS) {
         requests.put(
             requestId,
             new Request(
