@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.StagingSettings;
+import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.message.LogMessage.Stage;
@@ -41,7 +42,9 @@ class StagingScenarioTest extends LoadedScenario {
         cluster
             .getNetwork()
             .holdMessages(sent ->
-                sent.senderId().startsWith("reader-") && sent.receiverId().startsWith("storage-"));
+                sent.senderId().startsWith("reader-")
+ && sent.receiverId().startsWith("storage-")
+ && !(sent.message() instanceof FileMessage));
     cluster.waitUntil(
         () ->
             transfers.getHeldMessages().stream().anyMatch(sent -> sent.message() instanceof Stage),
