@@ -136,10 +136,7 @@ class LogCapacityScenarioTest {
       client.commitRecord(index % RECORD_COUNT, RECORD_BYTES);
       cluster.runFor(COMMIT_INTERVAL);
     }
-    return cluster
-        .getNetwork()
-        .holdMessages(sent ->
-            sent.message() instanceof StoreFile);
+    return cluster.getNetwork().holdMessages(sent -> sent.message() instanceof StoreFile);
   }
 
   private CompletableFuture<?> startPut(Priority priority, int index) {

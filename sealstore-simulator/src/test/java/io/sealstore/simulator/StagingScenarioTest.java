@@ -43,8 +43,8 @@ class StagingScenarioTest extends LoadedScenario {
             .getNetwork()
             .holdMessages(sent ->
                 sent.senderId().startsWith("reader-")
- && sent.receiverId().startsWith("storage-")
- && !(sent.message() instanceof FileMessage));
+                    && sent.receiverId().startsWith("storage-")
+                    && !(sent.message() instanceof FileMessage));
     cluster.waitUntil(
         () ->
             transfers.getHeldMessages().stream().anyMatch(sent -> sent.message() instanceof Stage),

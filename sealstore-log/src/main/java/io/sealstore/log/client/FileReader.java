@@ -157,7 +157,7 @@ public final class FileReader {
           && !request.isHedged()
           && nowNanos - request.sendNanos() >= HEDGE_DELAY_NANOS
           && nowNanos - replyNanosByNode.getOrDefault(request.nodeId(), request.sendNanos())
- >= HEDGE_DELAY_NANOS) {
+              >= HEDGE_DELAY_NANOS) {
         requests.put(
             requestId,
             new Request(

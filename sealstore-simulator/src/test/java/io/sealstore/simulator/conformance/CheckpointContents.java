@@ -1,15 +1,15 @@
 package io.sealstore.simulator.conformance;
 
-import io.sealstore.simulator.UploadedFiles;
-import io.sealstore.transaction.file.BlockIndex;
-import io.sealstore.transaction.file.CheckpointFile;
-import io.sealstore.transaction.checkpoint.FileManifest;
 import com.github.luben.zstd.Zstd;
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.simulator.UploadedFiles;
+import io.sealstore.transaction.checkpoint.FileManifest;
+import io.sealstore.transaction.file.BlockIndex;
+import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.replay.ReplaySnapshot.Summary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

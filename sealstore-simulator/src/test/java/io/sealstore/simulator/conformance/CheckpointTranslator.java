@@ -1,10 +1,10 @@
 package io.sealstore.simulator.conformance;
 
-import io.sealstore.simulator.UploadedFiles;
-import io.sealstore.transaction.checkpoint.CheckpointEntries;
 import io.sealstore.Position;
 import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.simulator.UploadedFiles;
 import io.sealstore.simulator.oracle.LogOracle.Decision;
+import io.sealstore.transaction.checkpoint.CheckpointEntries;
 import io.sealstore.transaction.format.EntryKind;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +58,9 @@ final class CheckpointTranslator {
 
   private void translateCheckpoint(int index, Decision manifest) {
     log.visitRecords(manifest.offset(), log::releaseRecord);
-    var contents = new CheckpointContents(CheckpointEntries.decodeManifest(manifest.entry()), uploads, log.records);
+    var contents =
+        new CheckpointContents(
+            CheckpointEntries.decodeManifest(manifest.entry()), uploads, log.records);
     log.advanceReader(index, Position.getSnapshotAt(contents.getStartOffset()));
     // The keys are of one partition, so a slice has all of them or none.
     boolean hasRecords = contents.containsKey(RecordSource.KEYS.getFirst());

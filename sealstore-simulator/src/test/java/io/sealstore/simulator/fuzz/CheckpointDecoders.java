@@ -1,8 +1,8 @@
 package io.sealstore.simulator.fuzz;
 
-import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transaction.replay.Replayer;
@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The target for anchors and files. The first byte of an input selects one part of a
- * real checkpoint of two shards, and the rest replaces that part.
+ * The target for anchors and files. The first byte of an input selects one part of a real
+ * checkpoint of two shards, and the rest replaces that part.
  */
 final class CheckpointDecoders {
   private static final byte[] ANCHOR = Samples.INSTANCE.getMessages(Trim.class).getLast().anchor();
@@ -44,9 +44,10 @@ final class CheckpointDecoders {
       new CheckpointSet(parts.getLast())
           .loadBuckets(
               BucketRange.ALL,
-              (_, offset, _, _) -> { throw new MalformedDataException("offset=" + offset + " has no entry"); },
-(file, position, sizeBytes) -> readRange(parts, file, position, sizeBytes),
-              
+              (_, offset, _, _) -> {
+                throw new MalformedDataException("offset=" + offset + " has no entry");
+              },
+              (file, position, sizeBytes) -> readRange(parts, file, position, sizeBytes),
               replayer,
               store);
       // The next checkpoint must be able to write whatever was accepted.
@@ -55,8 +56,12 @@ final class CheckpointDecoders {
   }
 
   /** Storage nodes and backups return whole ranges of the files that they have. */
-  private static byte[] readRange(List<byte[]> parts, StoredFile file, long position, int sizeBytes) {
-    if (!FILES.contains(file) || position < 0 || sizeBytes < 0 || position > file.sizeBytes() - sizeBytes) {
+  private static byte[] readRange(
+      List<byte[]> parts, StoredFile file, long position, int sizeBytes) {
+    if (!FILES.contains(file)
+        || position < 0
+        || sizeBytes < 0
+        || position > file.sizeBytes() - sizeBytes) {
       throw new MalformedDataException("position=" + position + " is not in file=" + file);
     }
     byte[] contents = Arrays.copyOf(parts.get(FILES.indexOf(file)), (int) file.sizeBytes());
@@ -64,7 +69,8 @@ final class CheckpointDecoders {
   }
 
   private static List<byte[]> listParts() {
-    List<byte[]> parts = new ArrayList<>(FILES.stream().map(Samples.INSTANCE.uploads::getContents).toList());
+    List<byte[]> parts =
+        new ArrayList<>(FILES.stream().map(Samples.INSTANCE.uploads::getContents).toList());
     parts.add(ANCHOR);
     return parts;
   }

@@ -1,6 +1,5 @@
 package io.sealstore.simulator.fuzz;
 
-import io.sealstore.simulator.UploadedFiles;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
 import io.netty.buffer.ByteBuf;
@@ -20,6 +19,7 @@ import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.ClusterSpec;
 import io.sealstore.simulator.SimulatedCluster;
+import io.sealstore.simulator.UploadedFiles;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.oracle.LogOracle.Decision;
 import io.sealstore.simulator.workload.Workload;

@@ -289,7 +289,9 @@ final class CheckpointScheduler {
           1 + sources.stream().mapToLong(each -> state.estimateRecordBytes(each.buckets())).sum();
       if (canAddWriter()) {
         List<Slice> slices =
-            new SlicePlanner(settings, catalog, state, buckets, isLimitedByDisks(), diskPressure.isFull()).listSlices(share.buckets);
+            new SlicePlanner(
+                    settings, catalog, state, buckets, isLimitedByDisks(), diskPressure.isFull())
+                .listSlices(share.buckets);
         (share.rank % 2 == 0 ? slices : slices.reversed())
             .stream()
                 .filter(slice ->

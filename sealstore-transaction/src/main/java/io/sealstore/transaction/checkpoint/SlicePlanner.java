@@ -97,8 +97,7 @@ final class SlicePlanner {
   }
 
   /** On small disks, the next delta counts too, and is expected to be as large as the last. */
-  private boolean needsRewrite(
-      BucketRange buckets, List<CheckpointFile> layers, long recordBytes) {
+  private boolean needsRewrite(BucketRange buckets, List<CheckpointFile> layers, long recordBytes) {
     double variation = buckets.from() * GOLDEN_RATIO % 1;
     long layerBytes = layers.stream().mapToLong(layer -> layer.estimatePlainBytes(buckets)).sum();
     double maxRatio = MIN_SIZE_RATIO + variation;

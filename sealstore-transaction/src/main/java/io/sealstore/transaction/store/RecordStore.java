@@ -379,7 +379,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** As {@link #openVerifyingCursor}, for the changes after {@code baseSnapshot}. */
   public ChangeCursor openChangeCursor(BucketRange buckets, long baseSnapshot) {
-    return new ChangeCursor(this,  buckets, getDeletedKeys(), baseSnapshot);
+    return new ChangeCursor(this, buckets, getDeletedKeys(), baseSnapshot);
   }
 
   private DeletedKeys getDeletedKeys() {

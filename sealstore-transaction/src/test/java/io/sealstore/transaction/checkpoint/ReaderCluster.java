@@ -103,7 +103,10 @@ final class ReaderCluster implements AutoCloseable {
     List<byte[]> chunks = ChunkWriter.encodeTableChunks(header, referenceReplayer, 500);
     int tableChunkCount = chunks.size();
     chunks.addAll(ChunkWriter.encodeRecordChunks(header, referenceStore, 500));
-    long[] offsets = LongStream.rangeClosed(1, chunks.size()).map(index -> header.startOffset() + index).toArray();
+    long[] offsets =
+        LongStream.rangeClosed(1, chunks.size())
+            .map(index -> header.startOffset() + index)
+            .toArray();
     long[] epochs = Arrays.stream(offsets).map(_ -> log.getLayout().epoch()).toArray();
     chunks.forEach(chunk -> log.appendEntry(ChunkWriter.compressChunk(chunk)));
     log.appendEntry(

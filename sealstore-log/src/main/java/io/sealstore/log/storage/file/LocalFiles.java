@@ -1,6 +1,5 @@
 package io.sealstore.log.storage.file;
 
-import java.util.function.Predicate;
 import static io.sealstore.log.Invariants.checkInvariant;
 
 import io.sealstore.log.disk.Directory;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -215,6 +215,10 @@ public final class LocalFiles {
   }
 
   private void countObsoleteBytes() {
-    fileSpace.setObsoleteBytes(streamAllFiles().filter(isObsolete).mapToLong(file -> getPagedFile(file).getDiskBytes()).sum());
+    fileSpace.setObsoleteBytes(
+        streamAllFiles()
+            .filter(isObsolete)
+            .mapToLong(file -> getPagedFile(file).getDiskBytes())
+            .sum());
   }
 }

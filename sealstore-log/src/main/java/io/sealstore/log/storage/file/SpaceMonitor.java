@@ -249,7 +249,8 @@ final class SpaceMonitor {
 
   /** Returns whether an empty log would fit after a checkpoint that replaces all files. */
   private boolean fitsFullCheckpoint() {
-    return DELETE_RESERVE_FACTOR * reserve.getCheckpointBytes() < totalBytes - 2.0 * settings.minFreeBytes();
+    return DELETE_RESERVE_FACTOR * reserve.getCheckpointBytes()
+        < totalBytes - 2.0 * settings.minFreeBytes();
   }
 
   /** A full checkpoint replaces the live files one by one, so it can reuse their space. */
