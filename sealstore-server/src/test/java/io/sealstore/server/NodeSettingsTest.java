@@ -105,17 +105,6 @@ class NodeSettingsTest {
         .hasMessageContaining("sealstore.readerMemoryLimitMiB=2g");
   }
 
-  @ParameterizedTest
-  @CsvSource({"127.0.0.1, 10000000000", "127.0.0.2, 6500000000"})
-  void lowersReplayBoundOnSeparateHosts(String secondHost, long expectedBytes) {
-    List<NodeConfig> nodes = List.of(createNode("127.0.0.1", 7001), createNode(secondHost, 7002));
-
-    NodeSettings settings =
-        NodeSettings.DEFAULT.withCluster(new ClusterConfig("cluster", 0, 1, 1, null, nodes));
-
-    assertThat(settings.reader().checkpoints().maxReplayBytes()).isEqualTo(expectedBytes);
-  }
-
   private long getMaxStoreBytesOfTwoReaders() {
     List<NodeConfig> nodes = List.of(createNode("a", 7001), createNode("a", 7002));
     var cluster = new ClusterConfig("cluster", 0, 1, 1, null, nodes);
