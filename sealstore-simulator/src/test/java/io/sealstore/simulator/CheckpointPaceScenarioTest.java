@@ -67,12 +67,6 @@ class CheckpointPaceScenarioTest {
         sampleBytes.add(sumCheckpointBytes(cluster) - startBytes);
       }
 
-      System.out.println(
-          "SAMPLES "
-              + shardCount
-              + " "
-              + checkpointsPerCopy
-              + sampleBytes.stream().map(x -> x / 10000).toList());
       List<Long> samplesAfterLoad = sampleBytes.subList(RECORD_COUNT / SAMPLE_COMMIT_COUNT, 100);
       double meanBytes =
           samplesAfterLoad.stream().mapToLong(Long::longValue).average().orElseThrow();

@@ -31,6 +31,9 @@ final class FilePool {
   /** A failed allocation holds the rest of a quota for a moment, so it is seldom repeated. */
   private static final int STEPS_AFTER_FAILURE = 10;
 
+  /** For this long after a failure, only the space that the node has owned counts as available. */
+  private static final int QUOTA_STEP_COUNT = 600;
+
   /**
    * The sizes between which {@link #resize} keeps the sum of the log files and the pool.
    *
@@ -60,6 +63,8 @@ final class FilePool {
   private final NavigableMap<String, Long> sizesByName = new TreeMap<>();
   private boolean hasReserveFile;
   private boolean isQuotaExhausted;
+  private long quotaBytes = Long.MAX_VALUE;
+  private long quotaEndStep;
   private long stepCount;
   private long nextBlankNumber;
 
@@ -114,7 +119,8 @@ final class FilePool {
     if (settings.hasCapacity()) {
       releaseSpace(directory, ownedBytes + getPoolBytes() + sizeBytes - settings.capacityBytes());
     }
-    return tryAllocateFile(directory, name, sizeBytes);
+    // An earlier one may have left most of a pool file unused.
+    return (isQuotaExhausted && ReserveFiles.tryAllocateFile(directory, name, sizeBytes)) || tryAllocateFile(directory, name, sizeBytes);
   }
 
   /** Takes one step toward {@code target}. */
@@ -124,13 +130,27 @@ final class FilePool {
       listFiles(directory);
     }
     deleteFiles(directory, target);
-    if (isRetryDue || !isQuotaExhausted) {
+    if (stepCount > quotaEndStep) {
+      quotaBytes = Long.MAX_VALUE;
+    }
+    if (isRetryDue || !isQuotaExhausted || computeUnusedQuotaBytes(target) >= settings.minFileBytes()) {
       allocateFiles(directory, target);
     }
+
     return new Space(
         getPoolBytes(),
-        isQuotaExhausted ? 0 : directory.getFreeBytes() / settings.shareCount(),
+        Math.min(computeUnusedQuotaBytes(target), directory.getFreeBytes() / settings.shareCount()),
         hasReserveFile ? settings.reserveFileBytes() : 0);
+  }
+
+  /** Stored files are allocated and deleted whole, so their space often leaves the pool. */
+  private long computeUnusedQuotaBytes(Target target) {
+    return Math.max(0, quotaBytes - target.logBytes() - getPoolBytes());
+  }
+
+  private void recordQuota(Target target) {
+    quotaBytes = target.logBytes() + getPoolBytes();
+    quotaEndStep = stepCount + QUOTA_STEP_COUNT;
   }
 
   private void deleteFiles(Directory directory, Target target) throws IOException {
@@ -150,6 +170,9 @@ final class FilePool {
     if (!hasReserveFile && directory.getFreeBytes() >= 2 * floorBytes) {
       hasReserveFile = ReserveFiles.tryAllocateFile(directory, RESERVE_NAME, floorBytes);
       isQuotaExhausted = !hasReserveFile;
+      if (isQuotaExhausted) {
+        recordQuota(target);
+      }
     }
     long fileBytes = target.fileBytes();
     for (int count = 0; count < MAX_ALLOCATIONS_PER_STEP && hasReserveFile; count++) {
@@ -166,8 +189,13 @@ final class FilePool {
       isQuotaExhausted = !ReserveFiles.tryAllocateFile(directory, name, sizeBytes);
       if (isQuotaExhausted) {
         fileBytes = sizeBytes / 2;
+        recordQuota(target);
       } else {
         sizesByName.put(name, sizeBytes);
+        // Only more than the rest of a quota shows that it was raised.
+        if (ownedBytes - target.fileBytes() > quotaBytes) {
+          quotaBytes = Long.MAX_VALUE;
+        }
       }
     }
   }
