@@ -22,6 +22,7 @@ final class FileReadHandler {
   private final LocalFiles files;
   private final FileList list;
   private final LogScrubber scrubber;
+  private final UploadHandler uploads;
   private final Counter readBytes;
   private long pendingBytes;
 
@@ -30,12 +31,14 @@ final class FileReadHandler {
       StorageSettings settings,
       LocalFiles files,
       FileList list,
-      LogScrubber scrubber) {
+      LogScrubber scrubber,
+      UploadHandler uploads) {
     this.context = context;
     this.settings = settings;
     this.files = files;
     this.list = list;
     this.scrubber = scrubber;
+    this.uploads = uploads;
     Environment environment = context.environment();
     this.readBytes =
         environment.getMetrics().getCounter("storage_file_read_bytes", "Bytes of files served");
@@ -79,7 +82,7 @@ final class FileReadHandler {
             epoch,
             environment.getSelf(),
             list.getAnchorOffset(),
-            files.getTotalBytes() - neededBytes,
+            files.getTotalBytes() - neededBytes - uploads.getWaitingBytes(),
             scrubber.isVerified(),
             files.listCopies().stream().filter(files::hasIntactCopy).toList(),
             files.streamAllFiles().filter(list::isObsolete).toList()));

@@ -103,9 +103,10 @@ public final class StorageNode {
             .getMetrics()
             .getCounter("storage_repaired_file_bytes", "Bytes of files from other storage nodes");
     LocalFiles files = log.getFiles();
-    new FileReadHandler(context, settings, files, list, scrubber);
     new FileCleaner(context, files, list);
-    new UploadHandler(context, files, list, scrubber, createDownloader.apply(uploadedBytes));
+    var uploads =
+        new UploadHandler(context, files, list, scrubber, createDownloader.apply(uploadedBytes));
+    new FileReadHandler(context, settings, files, list, scrubber, uploads);
     return new FileRepairer(context, files, list, createDownloader.apply(repairedBytes));
   }
 

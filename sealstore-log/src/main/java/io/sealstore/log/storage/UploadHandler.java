@@ -55,6 +55,11 @@ final class UploadHandler {
     environment.scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS / 2, this::checkTimeouts);
   }
 
+  /** Returns the size of the uploads that have not started yet. */
+  long getWaitingBytes() {
+    return offers.keySet().stream().mapToLong(StoredFile::sizeBytes).sum();
+  }
+
   private void handleOffer(Peer sender, StoredFile file) {
     if (file.sizeBytes() <= 0 || file.uploadOffset() < 0 || !isAcceptable(file)) {
       return;

@@ -120,7 +120,8 @@ final class FilePool {
       releaseSpace(directory, ownedBytes + getPoolBytes() + sizeBytes - settings.capacityBytes());
     }
     // An earlier one may have left most of a pool file unused.
-    return (isQuotaExhausted && ReserveFiles.tryAllocateFile(directory, name, sizeBytes)) || tryAllocateFile(directory, name, sizeBytes);
+    return (isQuotaExhausted && ReserveFiles.tryAllocateFile(directory, name, sizeBytes))
+        || tryAllocateFile(directory, name, sizeBytes);
   }
 
   /** Takes one step toward {@code target}. */
@@ -133,7 +134,7 @@ final class FilePool {
     if (stepCount > quotaEndStep) {
       quotaBytes = Long.MAX_VALUE;
     }
-    if (isRetryDue || !isQuotaExhausted || computeUnusedQuotaBytes(target) >= settings.minFileBytes()) {
+    if (isRetryDue || !isQuotaExhausted) {
       allocateFiles(directory, target);
     }
 
