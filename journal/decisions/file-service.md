@@ -33,4 +33,28 @@ Without the rule, the model loses a file in 58,000 states: two members confirm, 
 ## What the first design had missed
 
 - **A damaged upload.** A member confirms a file, finds it damaged before it is live, and counts as repaired because no list names it. The next fault then takes the other copy. It now repairs every damaged file that is not obsolete.
-- **The reserve was counted twice** during an upload: once as the expected checkpoint, and once as its files.
+- **The simulator reordered a worker's tasks,** because it ran them as timers. A file then lost one step of records, and a read found a committed record absent. A real worker is one thread with a queue, and the simulated one now keeps that order.
+
+## Space
+
+C is a replica's part of a full checkpoint, and F its live files. The scenarios overwrite all records in turn, the worst case for deltas, on 4.2 to 8 C.
+
+| Rule | Result |
+|---|---|
+| Reserve 1.5 C beside F, less the unfinished checkpoint's uploads | Refusals at 5.6 C and below: F reached 3 C. |
+| And rewrite earlier on small disks; replaced files count as log | Refusals at 4.6 C and below: a rewrite's replaced files filled the log's capacity. |
+| And replaced files only lower the reported headroom | Refusals at 4.2 C. |
+| **Reserve 1.75 C, of which F counts up to 1 C; plan 45% of the capacity for the log** | No refusal, except with six stripes at 4.6 C. A full checkpoint replaces files one by one, so it needs no second copy. |
+| **And waiting uploads count when a stripe is chosen** | No refusal. Twelve writers had picked the same stripe; this was measured together with other fixes. |
+
+- **Under a quota** each small file released a whole pool file, whose rest nobody counted. The pool drained, and the node ran into the quota. It now remembers for a minute how much it owned when an allocation failed.
+- **A late tables file slowed nothing,** because the slowdown applied only to an incomplete checkpoint.
+- **The pace is less even than before:** a peak of 3.4 to 5.1 times the mean, against under 1.5. A checkpoint is written in half of its interval, and slices of equal age are rewritten together. This is a known issue.
+
+A run with 40M records had peaked at 63 GB of disk, against 32 GB before replicas allocated their reserve. By arithmetic, three reserves of 1.5 checkpoints of 5.5 GB explain 25 GB of the difference. It was not run again.
+
+## The storage loop
+
+A profile of one replica on separate machines, before this change, had 1,413 samples. TLS took 31% of the process, sending and receiving in the kernel 15%, and the log's writes 17%.
+The merge of batches took 7%, validation 5% and the selection of fragments 2.5%. Over half of the validation was the decompression of checkpoint chunks, which are gone.
+The only repeated work is the second decoding of a merged header, at 2%, so the loop was left as it is.

@@ -184,8 +184,7 @@ final class CheckpointScheduler {
   void checkSchedule() {
     LogPoint now = getAppliedPoint();
     appender.recordAppliedOffset(now.offset());
-    long shardBytes =
-        currentState.get().estimateCheckpointBytes(buckets, context.getTopology());
+    long shardBytes = currentState.get().estimateCheckpointBytes(buckets, context.getTopology());
     // A reader that is catching up would report the size of an old state.
     context.health().checkpointBytes = context.health().isReaderServing ? 1 + shardBytes : 0;
     checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());

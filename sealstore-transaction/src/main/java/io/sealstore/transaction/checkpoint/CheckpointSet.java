@@ -22,6 +22,7 @@ import io.sealstore.transaction.file.TableImport;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
+import java.nio.BufferUnderflowException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,7 +131,11 @@ public final class CheckpointSet {
           cursor.setFrames(readRange(files, cursor.findNextRange(STEP_BYTES)));
         }
       }
-      scan.runStep(STEP_BYTES).emitRecords(store.getRestoreSink());
+      try {
+        scan.runStep(STEP_BYTES).emitRecords(store.getRestoreSink());
+      } catch (IndexOutOfBoundsException | IllegalArgumentException | BufferUnderflowException e) {
+        throw new MalformedDataException("a block of a checkpoint file is invalid: " + e, e);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.sealstore.transaction.file;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The index of a {@link CheckpointFile}.
@@ -20,10 +21,18 @@ public record BlockIndex(long[] keys, long[] endPositions, long[] bucketDigests)
     BlockIndex index = RecordCodec.decode(BlockIndex.class, Arrays.copyOf(plain.bytes, plain.size));
     if (index.keys.length != index.endPositions.length
         || index.bucketDigests.length != file.buckets().getBucketCount()
+        || !index.hasValidBlockSizes()
         || index.getPosition(index.keys.length) != file.getIndexRange().position()) {
       throw new MalformedDataException("the index does not describe file=" + file);
     }
     return index;
+  }
+
+  private boolean hasValidBlockSizes() {
+    return IntStream.range(0, keys.length)
+        .allMatch(block ->
+            endPositions[block] > getPosition(block)
+                && endPositions[block] - getPosition(block) <= Integer.MAX_VALUE);
   }
 
   /** Returns the position at which {@code block} starts, which may be the block count. */

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.file;
 
+import io.sealstore.protocol.codec.MalformedDataException;
+
 /** Traverses the records and tombstones of one file within a range of hashes. */
 final class LayerCursor {
   enum Result {
@@ -42,6 +44,10 @@ final class LayerCursor {
         nextOffset = 0;
       }
       partitionHash = record.wrapRecord(block.bytes, nextOffset).computePartitionHash();
+      if (record.getSizeBytes() > block.size - nextOffset) {
+        throw new MalformedDataException(
+            "a record at offset=" + nextOffset + " exceeds its block of sizeBytes=" + block.size);
+      }
       nextOffset += record.getSizeBytes();
     } while (Long.compareUnsigned(partitionHash, range.firstHash()) < 0);
     return Long.compareUnsigned(partitionHash, range.lastHash()) <= 0 ? Result.RECORD : Result.END;

@@ -144,9 +144,12 @@ final class FilePool {
         hasReserveFile ? settings.reserveFileBytes() : 0);
   }
 
-  /** Stored files are allocated and deleted whole, so their space often leaves the pool. */
+  /**
+   * Stored files are allocated and deleted whole, so their space often leaves the pool. It returns
+   * only in whole pool files.
+   */
   private long computeUnusedQuotaBytes(Target target) {
-    return Math.max(0, quotaBytes - target.logBytes() - getPoolBytes());
+    return Math.max(0, quotaBytes - target.logBytes() - getPoolBytes() - settings.minFileBytes());
   }
 
   private void recordQuota(Target target) {
