@@ -41,7 +41,7 @@ class CheckpointFilesTest {
     startWithCheckpoint(/* tolerance= */ 1);
     List<Path> earlierFiles = listStoredFiles("storage-1");
 
-    cluster.killNodesDuringCheckpoint("storage-1");
+    cluster.killNodesDuringCheckpoint();
     cluster.startNodes();
 
     table.assertContents(cluster);

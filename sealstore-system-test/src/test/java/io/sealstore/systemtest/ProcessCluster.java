@@ -7,6 +7,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.log.disk.Directory;
+import io.sealstore.protocol.Role;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.chaos.ProxyNetwork;
 import io.sealstore.tools.local.LocalCluster;
@@ -174,14 +175,17 @@ final class ProcessCluster implements AutoCloseable {
     }
   }
 
-  /** Requests a checkpoint, and kills all nodes when its first file reaches {@code nodeId}. */
-  void killNodesDuringCheckpoint(String nodeId) throws Exception {
+  /** Requests a checkpoint, and kills all nodes when its first file reaches a storage node. */
+  void killNodesDuringCheckpoint() throws Exception {
+    ClusterConfig config = ClusterConfig.load(getClusterFile());
     List<ProcessHandle> processes = new ArrayList<>();
-    for (NodeConfig node : ClusterConfig.load(getClusterFile()).nodes()) {
+    for (NodeConfig node : config.nodes()) {
       processes.add(findProcess(node.id()).orElseThrow());
     }
     try (WatchService watcher = directory.getFileSystem().newWatchService()) {
-      getDataDirectory(nodeId).register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      for (String nodeId : config.toTopology().getNodeIds(Role.STORAGE)) {
+        getDataDirectory(nodeId).register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      }
       Process command =
           CommandResult.createCommand("checkpoint", "--config", getClusterFile()).start();
       try {

@@ -87,7 +87,7 @@ class ReleasedFormatTest {
     Path backup = directory.resolve("backup-before-checkpoint");
     try (var cluster = sample.createCluster(directory)) {
       cluster.startNodes();
-      cluster.killNodesDuringCheckpoint("storage-1");
+      cluster.killNodesDuringCheckpoint();
       cluster.startNodes();
       cluster.runSubcommand("backup", "--to", backup).assertSuccess();
 
