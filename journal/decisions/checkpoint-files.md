@@ -16,7 +16,7 @@ The options were compared by arithmetic, with the measurements of the two earlie
 | The plan: each replica sorts its mutations into local runs, merges them at a checkpoint's offset, and one uploads the result | 4.5 us on every replica, as measured, before the merge for the upload | A restart replays only 0.3 GB. But no trim is possible while the readers' disks are full or broken, and three formats exist: runs, savepoints and published files. |
 | Unsorted local runs, sorted once at the checkpoint | About half of that | Lookups at a restart cannot use them, so the local copy gains nothing. |
 | A set of dirty keys, and reads at the checkpoint's snapshot | A cache miss per write on every replica | The undo log would have to hold a whole checkpoint's duration, 130 MB/s at peak. |
-| **Chosen:** the old verifying cursor, which now copies only records that are newer than the slice's last file | Nothing per put. A delete appends its key to a list. One replica examines each record once per checkpoint. | Readers need no disk. A restart replays up to 1.5 intervals. |
+| **Chosen:** the old verifying cursor, which now copies only records that are newer than the slice's last file | Nothing per put. A delete appends its key to a list. One replica examines each record once per checkpoint. | Readers need no disk. A restart replays up to two intervals. |
 
 The memory already holds the newest version of each key in hash order. So nothing is sorted or merged, and the only compaction is a copy of all records of a slice.
 The checks of the old writer carry over unchanged: the cursor verifies every record against the digest of the writes, and another replica confirms that digest before the upload.
@@ -36,8 +36,32 @@ The price is the target of 8 s for the first commit after all nodes fail. Replay
 - **The tables' file keeps the verdicts of the previous interval.** Otherwise a restart just after a checkpoint would end every feed that lags.
 - **Every restore is lazy.** It uses the deferred writes and lookups that were built for local files, with the storage nodes as the disk. A reader that runs out of memory for deferred writes pauses its replay.
 
+## Measured
+
+On 32 quiet CPUs. The first version completed each checkpoint within half an interval, and hashed each record twice.
+
+| `baseline`, 4,096 clients, three alternating runs | 1,000 commits/s | Cold p99, ms | Store thread, us per commit | Storage loop, us per commit |
+|---|---|---|---|---|
+| Rolling checkpoints | 232, 236, 250 | 20, 23, 18 | 6.2, 5.9, 5.7 | 5.5, 5.2, 5.0 |
+| First version | 205, 214, 232 | 31, 30, 28 | 6.9, 6.5, 6.4 | 4.8, 4.5, 4.4 |
+
+The store's thread limits that benchmark, and the scan took its share in bursts. So a checkpoint now takes 0.85 intervals where the disks have room, and the cursor reuses its hashes.
+
+One run of `scripts/benchmark restart` with the first version, at 40M records and 159,000 commits/s:
+
+| Measure | Before | Target | Result |
+|---|--:|--:|--:|
+| Checkpoint bytes per commit, over 40 s and so with little compaction | 215 | 170 | 79 |
+| All nodes killed: first commit | 70 s | 8 s | 19 s |
+| The same: full rate | | 20 s | Not within 45 s: 1,000 to 4,000 commits/s for 10 s, and then a third of the rate |
+| A new reader: serves; has all records | 51 s | 20 s | 10 s; 22 s |
+
+A run at 120M records did not end within its time limit, for an unknown reason.
+
 ## Wrong guesses
 
+- **Hedged reads tripled the load of slow disks,** because a queue looked like a failure. A read is now hedged only if its node has been silent.
+- **The reserve assumed that files spread evenly.** One large partition is one file on one stripe, which filled that stripe for good. An independent test found it. Each stripe now reserves twice the largest file.
 - The lists of deleted keys were first pruned for any manifest that equalled the catalog's. A late duplicate would have moved the rows under an open cursor, which could then miss a tombstone. Review found it. Only the winning offset prunes now.
 
 ## What remains

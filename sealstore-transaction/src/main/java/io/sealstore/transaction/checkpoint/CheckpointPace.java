@@ -4,14 +4,17 @@ import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 
 /**
  * The pacing rule: a checkpoint starts after each fixed growth of the log, the interval, and should
- * be complete within half of the next one.
+ * be complete within the next one, which spreads its work.
  *
  * @param intervalLogBytes the batches of an interval, limited by the time of a restart
  * @param intervalDiskBytes the disk space of those batches, limited by the disks' capacity
  */
 record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBudget budget) {
   /** The intervals after its start at which a checkpoint should be complete. */
-  static final double DEADLINE_INTERVALS = 0.5;
+  static final double DEADLINE_INTERVALS = 0.85;
+
+  /** On small disks an early trim matters more than an even load. */
+  private static final double SMALL_DISK_DEADLINE_INTERVALS = 0.5;
 
   /** The rest of the capacity covers late checkpoints, their files and the trim's granularity. */
   private static final double PLANNED_CAPACITY_SHARE = 0.45;
@@ -25,11 +28,11 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
   /** {@code checkpointBytes} is the size of a full checkpoint before compression. */
   static CheckpointPace create(
       CheckpointSettings settings, long checkpointBytes, DiskBudget budget) {
-    double replayedIntervals = 1 + DEADLINE_INTERVALS;
+    
     // Small data is cheap to checkpoint, so its restart need not replay as much.
     double logBytes =
-        Math.min(settings.maxReplayBytes() / replayedIntervals, 2.0 * checkpointBytes);
-    double diskBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes() / replayedIntervals;
+        Math.min(settings.maxReplayBytes() / (1 + DEADLINE_INTERVALS), 2.0 * checkpointBytes);
+    double diskBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes() / (1 + SMALL_DISK_DEADLINE_INTERVALS);
     return new CheckpointPace(
         Math.max(logBytes, (double) settings.minLogBytes()),
         Math.max(diskBytes, settings.minLogBytes() / 16.0),
@@ -41,6 +44,14 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
     return Math.max(
         (to.logBytes() - from.logBytes()) / intervalLogBytes,
         countDiskBytes(from, to) / intervalDiskBytes);
+  }
+
+  double getDeadlineIntervals() {
+    // The longer deadline needs room for as much more log.
+    boolean hasRoom =
+        (1 + DEADLINE_INTERVALS) * intervalLogBytes
+            <= (1 + SMALL_DISK_DEADLINE_INTERVALS) * intervalDiskBytes;
+    return hasRoom ? DEADLINE_INTERVALS : SMALL_DISK_DEADLINE_INTERVALS;
   }
 
   boolean isLimitedByDisks() {

@@ -372,7 +372,7 @@ final class CheckpointScheduler {
     long nowNanos = environment.getNanoTime();
     LogPoint now = getAppliedPoint();
     double remainingIntervals =
-        CheckpointPace.DEADLINE_INTERVALS
+        pace.getDeadlineIntervals()
             - pace.countIntervals(catalog.getNewestTables().getStart(), now);
     if (remainingIntervals <= 0 || isUrgent()) {
       creditBytes = 0;

@@ -24,7 +24,7 @@ public record CheckpointSettings(
   /** See journal/decisions/checkpoint-files.md. */
   public static final CheckpointSettings DEFAULT =
       new CheckpointSettings(
-          256 << 20, 3_000_000_000L, 256 << 10, 16 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
+          256 << 20, 3_700_000_000L, 256 << 10, 16 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
 
   /** Returns the size of a block before compression. A lookup reads one of each layer. */
   int getBlockBytes() {

@@ -52,12 +52,13 @@ final class RecordChecksums {
     output.addVarint(Records.getExpiryMillis(version));
   }
 
-  /** Verifies the copy of the value at {@code offset}. */
-  static void verifyValue(long version, byte[] copy, int offset) {
+  /** Verifies the copy of the value at {@code offset}, and returns its hash. */
+  static long verifyValue(long version, byte[] copy, int offset) {
     long valueHash = hashValue(copy, offset, Records.getValueSize(version));
     if ((char) Records.getChecksums(version) != (char) valueHash) {
       throw new CorruptRecordException("value", Records.getVersion(version));
     }
+    return valueHash;
   }
 
   /** The undo log's copy of a tombstone has neither a value size nor an expiry time. */

@@ -34,6 +34,7 @@ public final class RecordCursor {
   private final LongList blocks = new LongList();
   private final KeySlice visitedKey = new KeySlice();
   private byte[] buffer = KeySlice.NO_BYTES;
+  private long visitedValueHash;
   private int remainingVisitCount;
   private boolean isFinished;
 
@@ -91,6 +92,15 @@ public final class RecordCursor {
   /** Returns the position before the first record of {@code bucket}. */
   public static byte[] createResumeToken(int bucket) {
     return ByteBuffer.allocate(Long.BYTES).putLong(BucketRange.getFirstHash(bucket)).array();
+  }
+
+  /** Returns the key of the record that the visitor is given. */
+  KeySlice getVisitedKey() {
+    return visitedKey;
+  }
+
+  long getVisitedValueHash() {
+    return visitedValueHash;
   }
 
   int getNextBucket() {
@@ -208,7 +218,7 @@ public final class RecordCursor {
       }
       System.arraycopy(visitedKey.bytes, 0, buffer, 0, keySize);
       NativeMemory.copyToArray(Records.getValueAddress(version), buffer, keySize, valueSize);
-      RecordChecksums.verifyValue(version, buffer, keySize);
+      visitedValueHash = RecordChecksums.verifyValue(version, buffer, keySize);
       shouldContinue &=
           visitor.visitRecord(
               bucket,

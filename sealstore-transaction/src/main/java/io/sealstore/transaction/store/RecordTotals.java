@@ -50,7 +50,7 @@ final class RecordTotals {
         key, version, RecordChecksums.hashValue(source, valueOffset, valueSize), expiryMillis);
   }
 
-  private static long hashRecord(KeySlice key, long version, long valueHash, long expiryMillis) {
+  static long hashRecord(KeySlice key, long version, long valueHash, long expiryMillis) {
     return HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash + expiryMillis);
   }
 

@@ -10,7 +10,7 @@ import io.sealstore.protocol.BucketRange;
 public final class VerifyingCursor {
   private final RecordCursor cursor;
   private final BucketRange buckets;
-  private final KeySlice visitedKey = new KeySlice();
+  
   private final long[] bucketDigests;
 
   /** The digest that the records after the cursor should have. */
@@ -41,9 +41,9 @@ public final class VerifyingCursor {
     return cursor.visitRecords(
         maxVisitCount,
         (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
-          visitedKey.wrapEncoded(bytes, keySize);
+          
           long digest =
-              RecordTotals.hashRecord(visitedKey, version, bytes, keySize, valueSize, expiryMillis);
+              RecordTotals.hashRecord(cursor.getVisitedKey(), version, cursor.getVisitedValueHash(), expiryMillis);
           unvisitedDigest -= digest;
           bucketDigests[bucket - buckets.from()] += digest;
           return visitor.visitRecord(bucket, bytes, keySize, valueSize, version, expiryMillis);
@@ -62,7 +62,7 @@ public final class VerifyingCursor {
 
   /** Returns the key of the record that the visitor is given. */
   KeySlice getVisitedKey() {
-    return visitedKey;
+    return cursor.getVisitedKey();
   }
 
   /** Returns the first bucket that may have unvisited keys, and at the end the last one. */

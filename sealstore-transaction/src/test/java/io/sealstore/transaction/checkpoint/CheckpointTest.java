@@ -142,6 +142,7 @@ class CheckpointTest {
     long deltaBytes = getMetric(FIRST_REPLICA, "checkpoint_written_bytes_total") - startBytes;
     for (int round = 0; round < 30; round++) {
       appendUntilTrimmed();
+      cluster.network.runFor(2 * SETTINGS.checkpoints().minTrimDelayNanos()); // Deletes old files.
       assertThat(cluster.log.files.getStoredBytes()).isLessThan(3 * coldBytes);
     }
 
@@ -294,18 +295,18 @@ class CheckpointTest {
     cluster.assertReadersEqualReference();
   }
 
-  /** Returns the size of the values, which do not compress. */
+  /** Returns the size of the values, which do not compress and outweigh the indexes of files. */
   private long appendColdRecords() {
     var random = new Random(1);
     List<Mutation> writes = new ArrayList<>();
     for (int index = 0; index < 100; index++) {
-      byte[] value = new byte[300];
+      byte[] value = new byte[1000];
       random.nextBytes(value);
       writes.add(Mutation.ofPut(Key.of("archive", "order-" + index), value));
     }
     var id = new TransactionId(-1, 0, 1);
     cluster.appendBatch(List.of(new TransactionRecord(id, 0, 0, ReadSet.EMPTY, writes, List.of())));
-    return 300L * writes.size();
+    return 1000L * writes.size();
   }
 
   private void assertCheckpointIsCorrectAfterReload(String damagedId) {
