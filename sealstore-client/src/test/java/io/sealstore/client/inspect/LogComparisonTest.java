@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.client.inspect.LogVerification.NodeResult;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.transaction.EntryVerdicts.SkippedRecord;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReplayedOffset;
@@ -43,6 +45,18 @@ class LogComparisonTest {
     assertThat(createResult().consistent()).isTrue();
     assertThat(createResult().nodes())
         .containsExactly(new NodeResult("a", 1, 0, 0, null), new NodeResult("b", 0, 1, 0, null));
+  }
+
+  @Test
+  void detectsFileWithOtherContentsOrWithoutCopy() {
+    var file = new StoredFile(1, 0, ENTRY.length, FileHash.computeHash(ENTRY));
+    comparison.compareFile(file, Map.of("a", file.hash()));
+    assertThat(createResult().consistent()).isTrue();
+    assertThat(createResult().missingFileCopyCount()).isEqualTo(1);
+
+    comparison.compareFile(file, Map.of("a", file.hash(), "b", FileHash.computeHash(ABSENT)));
+    comparison.compareFile(file, Map.of());
+    assertThat(createResult().differenceCount()).isEqualTo(2);
   }
 
   @Test

@@ -20,7 +20,7 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
   private static final double PLANNED_CAPACITY_SHARE = 0.45;
 
   /** From this share on, gateways refuse more and more commits. */
-  private static final double SLOWDOWN_CAPACITY_SHARE = 0.85;
+  private static final double SLOWDOWN_CAPACITY_SHARE = 0.8;
 
   /** A point in the log: an offset, and the total size of the batches through it. */
   record LogPoint(long offset, long logBytes) {}
