@@ -28,11 +28,12 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
   /** {@code checkpointBytes} is the size of a full checkpoint before compression. */
   static CheckpointPace create(
       CheckpointSettings settings, long checkpointBytes, DiskBudget budget) {
-    
+
     // Small data is cheap to checkpoint, so its restart need not replay as much.
     double logBytes =
         Math.min(settings.maxReplayBytes() / (1 + DEADLINE_INTERVALS), 2.0 * checkpointBytes);
-    double diskBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes() / (1 + SMALL_DISK_DEADLINE_INTERVALS);
+    double diskBytes =
+        PLANNED_CAPACITY_SHARE * budget.capacityBytes() / (1 + SMALL_DISK_DEADLINE_INTERVALS);
     return new CheckpointPace(
         Math.max(logBytes, (double) settings.minLogBytes()),
         Math.max(diskBytes, settings.minLogBytes() / 16.0),

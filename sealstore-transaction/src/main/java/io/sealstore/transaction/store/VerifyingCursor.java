@@ -10,7 +10,7 @@ import io.sealstore.protocol.BucketRange;
 public final class VerifyingCursor {
   private final RecordCursor cursor;
   private final BucketRange buckets;
-  
+
   private final long[] bucketDigests;
 
   /** The digest that the records after the cursor should have. */
@@ -41,9 +41,9 @@ public final class VerifyingCursor {
     return cursor.visitRecords(
         maxVisitCount,
         (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
-          
           long digest =
-              RecordTotals.hashRecord(cursor.getVisitedKey(), version, cursor.getVisitedValueHash(), expiryMillis);
+              RecordTotals.hashRecord(
+                  cursor.getVisitedKey(), version, cursor.getVisitedValueHash(), expiryMillis);
           unvisitedDigest -= digest;
           bucketDigests[bucket - buckets.from()] += digest;
           return visitor.visitRecord(bucket, bytes, keySize, valueSize, version, expiryMillis);
