@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the setup `baseline`, the gateways were the busiest threads, at 84%, with 7.0 us of user time and 3.4 us of system time per commit. The goal was 3.5 and 2. **It is missed:** they now take about 6.2 and 3.5.
+In the setup `baseline`, the gateways were the busiest threads, at 84%, with 7.0 us of user time and 3.4 us of system time per commit. The goal was 3.5 and 2. **It is missed:** they now take about 6.1 and 3.0.
 
 One commit of `onsale` costs a gateway 2.75 requests of clients, 2 calls to readers, 10 messages, 2.4 KB of output, 0.16 socket writes and 5 KB of allocations.
 A quarter of a call per commit repeats an early read, and another quarter reads the values after a conflict.
@@ -64,10 +64,10 @@ That is two entries with their reads, so under load the loop and the store's thr
 | A backlog of at most 2,048 records | 216 | 228 |
 | 131,072 | 224 | 246 |
 
-The bound is now 16,384, and large values count by their size, so it also bounds memory. A read can wait behind 8 ms of writes instead of 1 ms, but only while the store's thread is saturated.
+The bound is now 16,384, which gave 239 against 230 with 5,120 clients, and no wait. Large values count by their size, so it also bounds memory. A read can wait behind 8 ms of writes instead of 1 ms, but only while the store's thread is saturated.
 The next limits are close together: the store's thread at 75%, the loop at 73% and 8% in other waits for the store, and the gateways at 78%.
 
-## Not adopted
+## Packets, and other options
 
 Figures of the first table are from switching within two runs for each client count. The CPU time is that of all processes, with the generator.
 
@@ -82,7 +82,17 @@ Figures of the first table are from switching within two runs for each client co
 | The sequencer answers barriers without waiting for its round | 194, 215 | 3.7, 3.2 | 53.0, 52.2 |
 | Five times the delay between writes to clients | 187, 209 | 3.9, 3.2 | 55.7, 52.6 |
 
-Fewer packets save up to a quarter of the gateways' system time, and cost more throughput than that gains. These runs had the readers' limit, so a larger event batch deserves another trial once the CPUs are the limit.
+Fewer packets save up to a quarter of the gateways' system time, and cost more throughput than that gains. These runs had the readers' limit, so the size of an event batch was tried again without it,
+in three runs with 5,120 clients and 15 s for each value. **256 is adopted,** for its CPU time; the throughput is within the noise.
+
+| Messages per peer | 1,000 commits/s | Gateways' processes, us | Generator, us | All CPU, us |
+|---|--:|---|---|--:|
+| 64 | 239 | 6.5 + 3.3 | 10.0 + 1.4 | 45.8 |
+| 128 | 241 | 6.5 + 2.9 | 10.2 + 1.1 | 45.2 |
+| 256 | 241 | 6.3 + 2.9 | 9.5 + 1.1 | 43.9 |
+| 256, and batches, rounds and binds every 0.5 ms | 240 | 6.4 + 3.1 | 9.9 + 1.0 | 45.1 |
+
+Still only 10.6 of the 14 CPUs are busy, and no kind of thread averages above 75%. What limits the closed loop now was not found. A reader's loop still spends 7% waiting for its store in other calls.
 
 | Option | Result |
 |---|---|

@@ -16,7 +16,7 @@ final class EventBatcher {
    * A batch ends early once it has this many messages for each connection that it writes. Batches
    * otherwise merge at every hop and never split, until one node works while all others wait.
    */
-  private static final int FULL_BATCH_MESSAGES_PER_PEER = 64;
+  private static final int FULL_BATCH_MESSAGES_PER_PEER = 256;
 
   final LoopPacer loopPacer = new LoopPacer();
   final ClientFlusher clientFlusher;
