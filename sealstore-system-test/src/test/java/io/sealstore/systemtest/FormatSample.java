@@ -34,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param counters by partition key
  * @param positionsByTransactionId commits before and after the checkpoint
  * @param idempotencyKeys each is its own fingerprint and stored result; version 1 has none
+ * @param listedTextsByCommand what {@code COMMAND list --json} must contain, from version 4 on
  * @param entries all offsets from {@code firstOffset} through {@code lastOffset} but the no-ops
  */
 record FormatSample(
@@ -42,6 +43,7 @@ record FormatSample(
     Map<String, Long> counters,
     Map<String, Long> positionsByTransactionId,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> idempotencyKeys,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> listedTextsByCommand,
     String abortedTransactionId,
     long firstOffset,
     long lastOffset,

@@ -42,6 +42,7 @@ class FormatSampleGenerator {
   private static final int MAX_MERGE_ATTEMPTS = 100;
   private static final int HOLE_COUNT = 200;
   private static final String COUNTER_NAME = "stock";
+  private static final long QUOTA_BYTES = 987_654_321;
   private static final long COUNTER_MAXIMUM = 2000;
   private static final Instant EXPIRY_TIME = Instant.parse("2120-01-01T00:00:00Z");
 
@@ -68,6 +69,7 @@ class FormatSampleGenerator {
     writeRound(/* round= */ 1);
     cluster.runSubcommand("checkpoint").assertSuccess();
     writeRound(/* round= */ 2);
+    runNestedCommand("table", "quota", FormatSample.TABLE, "--bytes=" + QUOTA_BYTES);
     String abortedId = writeAbortedRecord();
     sealEpochWithHoles();
     cluster.runSubcommand("backup", "--to", directory.resolve("backup")).assertSuccess();
@@ -86,11 +88,18 @@ class FormatSampleGenerator {
           Map.of(COUNTER_NAME, counterValue),
           positionsByTransactionId,
           idempotencyKeys,
+          Map.of("table", Long.toString(QUOTA_BYTES)),
           abortedId,
           firstOffset,
           lastOffset,
           FormatSample.formatEntries(FormatSample.readLog(cluster, firstOffset, lastOffset)));
     }
+  }
+
+  private void runNestedCommand(String... arguments) throws Exception {
+    var builder = CommandResult.createCommand((Object[]) arguments);
+    builder.command().add("--config=" + cluster.getClusterFile());
+    CommandResult.runProcess(builder).assertSuccess();
   }
 
   /** Each round has its own client, whose next transaction would replace the stored outcome. */

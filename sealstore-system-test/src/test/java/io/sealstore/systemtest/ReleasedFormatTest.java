@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * promise in docs/formats.md: fix the change, and never regenerate an archive.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1", "2", "2-released", "2-upgraded-to-3", "3", "3-complete", "3-released"})
+@ValueSource(
+    strings = {"1", "2", "2-released", "2-upgraded-to-3", "3", "3-complete", "3-released", "4"})
 class ReleasedFormatTest {
   /**
    * The first sample of version 3 has no fence, no fixed id and one copy per progress file.
@@ -115,6 +116,7 @@ class ReleasedFormatTest {
 
       assertThat(FormatSample.removeVersions(FormatSample.readRecords(client)))
           .isEqualTo(FormatSample.removeVersions(sample.records()));
+      checkListings(cluster, sample);
       checkCounters(client, sample);
       checkIdempotencyKeys(client, sample);
     }
@@ -132,7 +134,8 @@ class ReleasedFormatTest {
         .isEqualTo(sample.entries());
   }
 
-  private void checkState(ProcessCluster cluster, FormatSample sample) {
+  private void checkState(ProcessCluster cluster, FormatSample sample) throws Exception {
+    checkListings(cluster, sample);
     try (var client = cluster.connectClient()) {
       assertThat(FormatSample.readRecords(client)).isEqualTo(sample.records());
       checkCounters(client, sample);
@@ -142,6 +145,16 @@ class ReleasedFormatTest {
           .forEach((id, position) ->
               assertThat(client.resolveOutcome(id)).contains(new Position(position)));
       assertThat(client.resolveOutcome(sample.abortedTransactionId())).isEmpty();
+    }
+  }
+
+  private static void checkListings(ProcessCluster cluster, FormatSample sample) throws Exception {
+    for (Map.Entry<String, String> expected : sample.listedTextsByCommand().entrySet()) {
+      assertThat(
+              CommandResult.runCommand(
+                      expected.getKey(), "list", "--json", "--config", cluster.getClusterFile())
+                  .assertSuccess())
+          .contains(expected.getValue());
     }
   }
 
