@@ -42,6 +42,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Hot records on a real cluster](decisions/hot-records.md)
 - [The HTTP interface](decisions/http-api.md)
 - [Snapshots and retries over HTTP](decisions/http-snapshots.md)
+- [The TypeScript client](decisions/typescript-client.md)
 - [The record that closes a key has an id of the gateway](decisions/ids-of-closures.md)
 - [Large commits](decisions/large-commits.md)
 - [Recognizing the processes of a local cluster](decisions/local-processes.md)
@@ -107,6 +108,8 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Independent audit](measurements/independent-audit.md)
 - [The latency budget on separate machines](measurements/latency-budget.md)
 - [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
+- [The full on-sale of 0.4.0 on separate machines](measurements/separate-machines-0.4.0.md)
+- [A trial of permissions, quotas and the TypeScript client](measurements/access-and-typescript-trial.md)
 - [Histories with log time, and `reset-time` under faults](measurements/histories-with-log-time.md)
 - [Bounds and state counts of the models](measurements/model-bounds.md)
 - [A trial from the manual alone](measurements/new-user-trial.md)

@@ -284,3 +284,24 @@ The last fault left 37,108 calls with an unknown outcome at their timeout. Its [
 the shard with the oldest checkpoint.
 
 A smaller cluster, at 68,000 commits/s, had two storage nodes per machine, in different stripes. The power loss of one such machine caused no gap above 60 ms.
+
+## The figures that the manual gave before 0.4.0
+
+| Records, TLS connections | Build | Server cores | Seconds | Commits/s | Cold p50 | Cold p99 | Hot p99 | p99.9 | Refusals/s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 40M, 60,000 | `6ddd48bd` | 237 | 600 | 256,281 | 41 ms | 113 ms | 274 ms | 397 ms | 0 |
+| 40M, 60,000 | 0.2.0 in development | 186 | 125 | 253,328 | 50 ms | 177 ms | 414 ms | 565 ms | 0 |
+| The same, [one round trip](../../docs/client.md#one-round-trip-transactions) | 0.2.0 in development | 126 | 60 | 235,374 | 86 ms | | | | 12,780 |
+| 40M, 60,000 from [927 machines](thousand-machines.md), with a sequencer failure | `5a3024f3` | 285 | 300 | 254,797 | 48 ms | 141 ms | 281 ms | 643 ms | 367 |
+| 10M, 192 | `6ddd48bd` | 51 | 20 | 51,640 | 17 ms | 44 ms | 57 ms | 72 ms | 0 |
+| The same on [PostgreSQL](peers-on-separate-machines.md), on other such machines | PostgreSQL 18.6 | 24 | 20 | 9,567 | 8 ms | 24 ms | 26 ms | 47 ms | 0 |
+
+| Fault | Longest commit gap | Recovery | Refused transactions |
+|---|--:|--:|--:|
+| Power loss of the sequencer | 561 ms | 5 s | 21,000 |
+| Sequencer paused | 535 ms | 5 s | 477,000 |
+| Storage machine destroyed | 128 ms | 1 s | none |
+| Power loss of a gateway, for the other gateways' clients | under 70 ms | 0 s | none |
+| Reader paused for 5M transactions | under 70 ms | 0 s | none |
+| Partition of the sequencer, a storage node, a reader and a gateway | 649 ms | 3 s | 16,000 |
+| All servers killed, and restarted after 3 s | 66 s | not measured | all meanwhile |

@@ -32,3 +32,40 @@ And both runs followed an interrupted one on the same data, so a third of the co
 
 Since then the reservation queue, the write bounds, the gateway's request state and the detection of a slow sequencer have changed, and checkpoints have become files.
 One host shows neither the saturated sequencer nor the transfer of files over a network that commits share. **Does the same number of cores now carry the load without an epoch change, on three stripes of 8 GiB disks?**
+
+The build was the first with checkpoint files, before their writing was spread over the interval. The nine storage nodes had 2 cores each, and the 24 generators 3. The data was fresh, and the servers had up to 100 s for their warm-up, which 12 of 42 did not finish.
+Directly before, the probe had a cold p50 of 21 to 22 ms and a p99 of 253 to 492 ms. It was not repeated afterwards.
+
+| 420,000 visits/s for 150 s, one run | |
+|---|---|
+| Commits/s | 234,231, audit passed |
+| Cold p50 | 107 ms; the p99 of one generator was 130 to 620 ms |
+| Refusals/s, conflicts/s | 7,192 and 117,160 |
+| Epoch changes | None in the run, and one after the load of the data |
+| Fullest disk, at one sample | 6.2 of 8 GiB. One gateway that was checked refused nothing for space. |
+| Loading 40M records | 27 s, shared by the generators |
+| Repeated reads at one gateway | 7%, from 57% |
+
+**Nearly, but not the latency.** The method changed too, so the gain over the first attempt is not the code's alone.
+
+| Busy, % of a core | Loop | Process | Machine |
+|---|--:|--:|--:|
+| Sequencer | 65 | 89 | 204 of 400 |
+| Storage | 20 to 29 | 29 to 44 | 94 to 128 of 200 |
+| Reader | 62 to 82 | 140 to 167 | 239 to 263 of 400 |
+| Gateway | 73 to 90 | 76 to 93 | 185 to 218 of 300 |
+
+The gateways are the limit now. Each hop between a gateway and another role takes 11 to 17 ms, and the others 2 to 4, so the queue is in the gateway's loop or its tunnel. 37% of that loop is `send` and `recv`, most of the rest TLS.
+At this latency the hot seats add 117,000 conflicts a second, which the probe does not have, and 30,000 reservations caused 3.2 million of them. What remains to try: fewer packets between gateways and readers, a cheaper way through TLS, and a bound on the time that slow clients reserve a key.
+
+### Faults
+
+A second run on that data offered 300,000 visits/s, about 146,000 commits/s. Its audit passed, with 30,370 unknown outcomes. Storage nodes lost their unsynced writes in each power loss.
+
+| Fault | Result |
+|---|---|
+| Power loss of the sequencer; its successor paused for 3 s; power loss of a storage node; their returns | No generator saw a refusal. The cold p99 of one was 0.4 to 0.7 s for one or two seconds, and about 0.1 s otherwise. |
+| Power loss of a reader, restarted after 5 s | No refusal while it was down. **From its start on, refusals came and went for 30 s,** during which a gateway was also restarted. It had not loaded its records by then. |
+| All servers killed, and restarted after 2 s | The first commit came after 39 s, and the rate stayed below a third. Readers replayed from 23 s on, and had all records after 87 to 116 s, when the load had ended. Six further epoch changes were for stalled requests. |
+
+So a reader that serves before it has loaded is not enough: under full load, its lookups and the load of its files compete with the commits, and neither is limited. Which resource ran out was not measured.
