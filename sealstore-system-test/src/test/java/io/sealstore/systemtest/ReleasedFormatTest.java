@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
@@ -106,6 +107,24 @@ class ReleasedFormatTest {
   @Test
   void restoresReleasedBackup(@TempDir Path clusterDirectory) throws Exception {
     checkRestore(directory.resolve("backup"), clusterDirectory, extractSample());
+  }
+
+  /** Before version 4, the file {@code checkpoint} holds all of a checkpoint. */
+  @Test
+  void detectsDamagedCheckpointOfReleasedBackup() throws Exception {
+    var _ = extractSample();
+    Path backup = directory.resolve("backup");
+    CommandResult.runCommand("verify-backup", "--from", backup).assertSuccess();
+    Path file;
+    try (Stream<Path> files = Files.list(backup)) {
+      file =
+          files.filter(BackupTest::isCheckpointFile).findAny().orElse(backup.resolve("checkpoint"));
+    }
+    byte[] contents = Files.readAllBytes(file);
+    contents[contents.length - 1] ^= 1;
+    Files.write(file, contents);
+
+    CommandResult.runCommand("verify-backup", "--from", backup).assertFailure("file=" + file);
   }
 
   private void checkRestore(Path backup, Path clusterDirectory, FormatSample sample)
