@@ -110,6 +110,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
 - [The full on-sale of 0.4.0 on separate machines](measurements/separate-machines-0.4.0.md)
 - [A trial of permissions, quotas and the TypeScript client](measurements/access-and-typescript-trial.md)
+- [Attacks on the checkpoint files](measurements/attacks-on-checkpoint-files.md)
 - [Histories with log time, and `reset-time` under faults](measurements/histories-with-log-time.md)
 - [Bounds and state counts of the models](measurements/model-bounds.md)
 - [A trial from the manual alone](measurements/new-user-trial.md)
