@@ -45,7 +45,7 @@ On 32 quiet CPUs. The first version completed each checkpoint within half an int
 | Rolling checkpoints | 232, 236, 250 | 20, 23, 18 | 6.2, 5.9, 5.7 | 5.5, 5.2, 5.0 |
 | First version | 205, 214, 232 | 31, 30, 28 | 6.9, 6.5, 6.4 | 4.8, 4.5, 4.4 |
 
-The store's thread limits that benchmark, and the scan took its share in bursts. So a checkpoint now takes 0.85 intervals where the disks have room, and the cursor reuses its hashes.
+The store's thread limits that benchmark, and the scan took its share in bursts. So a checkpoint now takes 0.85 intervals where the disks have room, and the cursor reuses its hashes. The table does not include those two changes.
 
 One run of `scripts/benchmark restart` with the first version, at 40M records and 159,000 commits/s:
 
@@ -55,6 +55,10 @@ One run of `scripts/benchmark restart` with the first version, at 40M records an
 | All nodes killed: first commit | 70 s | 8 s | 19 s |
 | The same: full rate | | 20 s | Not within 45 s: 1,000 to 4,000 commits/s for 10 s, and then a third of the rate |
 | A new reader: serves; has all records | 51 s | 20 s | 10 s; 22 s |
+
+On separate machines, with three shards of 14M records and the load still running, the first commit came 39 s after all nodes were killed.
+The rate then stayed at 10 to 25% until the records were loaded, 65 to 100 s after replay began. One returning reader caused 30 s of refusals. The audit passed.
+**This is open, and not profiled.** The suspects are that 32 lookups share two threads with only four scans, and that each step of a scan waits for a saturated event loop.
 
 A run at 120M records did not end within its time limit, for an unknown reason.
 

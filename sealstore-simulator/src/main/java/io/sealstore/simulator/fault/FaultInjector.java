@@ -318,7 +318,7 @@ public final class FaultInjector {
       reader.start();
     }
     List<SimulatedNode> replicas = cluster.getNodes(Role.STORAGE);
-    var delay = Duration.ofMillis(simulation.drawLogUniform(1, 100));
+    var delay = Duration.ofMillis(simulation.drawLogUniform(1, 300));
     replicas.forEach(replica -> replica.delayDiskQueue(Disk.Queue.FILE_READ, delay));
     return () ->
         replicas.forEach(replica -> replica.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ZERO));

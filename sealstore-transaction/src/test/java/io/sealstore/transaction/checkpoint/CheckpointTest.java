@@ -3,19 +3,26 @@ package io.sealstore.transaction.checkpoint;
 import static io.sealstore.transaction.checkpoint.ReaderCluster.getReaderId;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.AnchorContents;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.RandomRecords;
 import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreFaults;
 import io.sealstore.transaction.store.StoreSettings;
 import java.util.ArrayList;
@@ -149,6 +156,46 @@ class CheckpointTest {
     assertThat(deltaBytes).isLessThan(coldBytes / 2);
     cluster.startReaders(2, 1);
     cluster.assertReadersEqualReference();
+  }
+
+  @Test
+  void refusesRecordsOfManifestThatOmitsLayer() {
+    cluster.startReaders(1, 1);
+    appendColdRecords();
+    cluster.requestCheckpoint(FIRST_REPLICA);
+    appendUntilTrimmed();
+    cluster.startReaders(1, 0);
+    byte[] anchor = cluster.log.getAnchor();
+    AnchorContents contents = RecordCodec.decode(AnchorContents.class, anchor);
+    List<Checkpoint> slices =
+        contents.slices().stream().map(CheckpointTest::retainNewestLayer).toList();
+    byte[] wrongAnchor =
+        RecordCodec.encode(new AnchorContents(contents.version(), contents.tables(), slices));
+
+    loadCheckpoint(anchor);
+    assertThatThrownBy(() -> loadCheckpoint(wrongAnchor))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("digest=");
+    cluster.log.replaceAnchor(wrongAnchor);
+    cluster.startReaders(1, 1);
+    cluster.network.runUntil(() -> getMetric(FIRST_REPLICA, "reader_divergences_total") > 0);
+  }
+
+  @Test
+  void restartsRestoreOfChunksThatTrimOvertakes() {
+    appendColdRecords();
+    cluster.appendChunkCheckpoint();
+    cluster.startReaders(1, 2);
+    cluster.network.runUntil(() -> getMetric(SECOND_REPLICA, "reader_records") > 0);
+    cluster.network.setIsolated(SECOND_REPLICA, true);
+    assertThat(getMetric(SECOND_REPLICA, "reader_applied_offset")).isZero();
+
+    appendUntilTrimmed();
+    cluster.network.setIsolated(SECOND_REPLICA, false);
+
+    cluster.assertReadersEqualReference();
+    assertThat(getMetric(SECOND_REPLICA, "restore_restarts_total")).isEqualTo(1);
+    assertThat(getMetric(SECOND_REPLICA, "restore_starts_total")).isEqualTo(2);
   }
 
   @Test
@@ -286,6 +333,23 @@ class CheckpointTest {
       cluster.assertReadersEqualReference();
     }
     assertThat(cluster.log.getTrimOffset()).isGreaterThan(1);
+  }
+
+  private static Checkpoint retainNewestLayer(Checkpoint slice) {
+    FileManifest old = slice.manifest();
+    var manifest =
+        new FileManifest(
+            old.header(), old.generation(), old.isFull(), List.of(old.files().getLast()));
+    return new Checkpoint(manifest, slice.epoch(), slice.offset());
+  }
+
+  private void loadCheckpoint(byte[] anchor) {
+    var replayer = new Replayer(SETTINGS.replayFormat(), BucketRange.ALL, new Metrics());
+    try (var store = new RecordStore(SETTINGS.store())) {
+      new CheckpointSet(anchor)
+          .loadBuckets(
+              BucketRange.ALL, (_, _, _, _) -> {}, cluster.log.files::readRange, replayer, store);
+    }
   }
 
   private void appendColdRecord() {

@@ -102,14 +102,16 @@ final class MemoryFiles {
     }
   }
 
+  /** Returns no bytes if the file is deleted. */
+  byte[] readRange(StoredFile file, long position, int sizeBytes) {
+    byte[] contents = contentsByFile.get(file);
+    return contents == null
+        ? new byte[0]
+        : Arrays.copyOfRange(contents, (int) position, (int) position + sizeBytes);
+  }
+
   private void handleRead(Peer sender, ReadFile read) {
-    byte[] contents = contentsByFile.get(read.file());
-    int position = (int) read.position();
     sender.send(
-        new FileData(
-            read.requestId(),
-            contents == null
-                ? new byte[0]
-                : Arrays.copyOfRange(contents, position, position + read.sizeBytes())));
+        new FileData(read.requestId(), readRange(read.file(), read.position(), read.sizeBytes())));
   }
 }

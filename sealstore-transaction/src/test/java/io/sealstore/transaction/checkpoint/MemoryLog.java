@@ -39,6 +39,7 @@ final class MemoryLog {
   int lostWriteInterval = Integer.MAX_VALUE;
 
   boolean returnsAnchors = true;
+  private boolean ignoresTrims;
 
   final MemoryFiles files;
 
@@ -126,7 +127,20 @@ final class MemoryLog {
     sender.send(new StoredEntries(request.requestId(), trimOffset, result));
   }
 
+  byte[] getAnchor() {
+    return anchor.anchor();
+  }
+
+  /** Makes {@code contents} the last anchor. */
+  void replaceAnchor(byte[] contents) {
+    anchor = new Trim(trimOffset, anchor.anchorOffset(), contents);
+    ignoresTrims = true;
+  }
+
   void handleTrim(Trim trim) {
+    if (ignoresTrims) {
+      return;
+    }
     trimOffset = Math.max(trimOffset, trim.trimOffset());
     entries.headMap(trimOffset).clear();
     files.handleTrim(trim);

@@ -9,6 +9,11 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.StoredFile;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.format.MutationSink;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.ReplaySnapshot;
+import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.ChangeCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
@@ -18,10 +23,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Copies a store into layers while random writes continue, and reads the layers back. */
 class LayerMergeTest {
@@ -29,19 +36,25 @@ class LayerMergeTest {
 
   private final Map<CheckpointFile, byte[]> contentsByFile = new HashMap<>();
   private final List<CheckpointFile> layers = new ArrayList<>();
+  private final Map<CheckpointFile, BlockIndex> indexesByFile = new HashMap<>();
   private Random random = new Random(0);
   private long position;
 
-  /** The lower limit of memory makes the store drop deleted keys. */
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 100);
+  }
+
+  /** The lower limits of memory make the store drop deleted keys. */
   @ParameterizedTest
-  @CsvSource({"1, 1000000", "2, 1000000", "3, 1000000", "4, 1500", "5, 2500"})
-  void yieldsExactlyTheRecordsThatLastCursorVisited(long seed, int maxUndoBytes) {
+  @MethodSource("listSeeds")
+  void yieldsExactlyTheRecordsThatLastCursorVisited(long seed) {
+    int maxUndoBytes = seed % 2 == 0 ? 1_000_000 : 1500 + 10 * (int) seed;
     random = new Random(seed);
     int deltaCount = 0;
     try (var store = new RecordStore(StoreSettings.ofTinySizes(maxUndoBytes))) {
       store.trackDeletedKeys();
       long baseSnapshot = ChangeCursor.NO_BASE;
-      for (int round = 0; round < 60; round++) {
+      for (int round = 0; round < 10; round++) {
         writeRecords(store, 1 + random.nextInt(100));
         long startSnapshot = position;
         if (!store.hasDeletedKeys(BucketRange.ALL, baseSnapshot)
@@ -62,20 +75,35 @@ class LayerMergeTest {
     assertThat(deltaCount).isPositive();
   }
 
-  @Test
-  void detectsEveryDamagedByteOfBlock() {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void failsInsteadOfReturningDamagedRecords(long seed) {
+    random = new Random(seed);
     try (var store = new RecordStore(StoreSettings.ofTinySizes(4096))) {
       store.trackDeletedKeys();
       writeRecords(store, 20);
       assertThat(tryAddLayer(store, ChangeCursor.NO_BASE)).isTrue();
     }
-    byte[] contents = contentsByFile.get(layers.getFirst());
-    for (int offset = 0; offset < layers.getFirst().getIndexRange().position(); offset++) {
-      contents[offset] = (byte) ~contents[offset];
-      assertThatThrownBy(() -> computeDigest(HashRange.ofBuckets(BucketRange.ALL)))
-          .isInstanceOf(MalformedDataException.class);
-      contents[offset] = (byte) ~contents[offset];
+
+    assertDetectsDamage(() -> computeDigest(HashRange.ofBuckets(BucketRange.ALL)));
+  }
+
+  @Test
+  void failsInsteadOfImportingDamagedTables() {
+    try (var builder = new FileBuilder(BucketRange.NONE, /* blockBytes= */ 60)) {
+      for (ReplaySnapshot tables = createReplayer().takeSnapshot(); tables.hasNextPart(); ) {
+        builder.addTablePart(tables.exportNextPart(60));
+      }
+      builder.addVerdicts(new VerdictPage(1, 2, List.of(), new long[] {3}));
+      addLayer(builder, new long[0]);
     }
+
+    assertDetectsDamage(() -> {
+      CheckpointFile file = layers.getFirst();
+      runScan(
+          new TableImport(file, readIndex(file), createReplayer(), _ -> {}),
+          (_, _, _, _, _, _, _, _) -> {});
+    });
   }
 
   @Test
@@ -92,6 +120,30 @@ class LayerMergeTest {
       assertThat(contents.readRange((64L << 20) - 1, 2)).containsExactly(63, 64);
       assertThat(contents.readRange((66L << 20) - 1, 1)).containsExactly(65);
     }
+  }
+
+  /** Inverts each byte of the only file in turn, and then replaces each of its ends by zeros. */
+  private void assertDetectsDamage(Runnable scan) {
+    Runnable reader =
+        () -> {
+          indexesByFile.clear();
+          scan.run();
+        };
+    reader.run();
+    byte[] contents = contentsByFile.get(layers.getFirst());
+    for (int offset = 0; offset < contents.length; offset++) {
+      contents[offset] = (byte) ~contents[offset];
+      assertThatThrownBy(reader::run).isInstanceOf(MalformedDataException.class);
+      contents[offset] = (byte) ~contents[offset];
+    }
+    for (int offset = contents.length - Integer.BYTES; offset >= 0; offset--) {
+      Arrays.fill(contents, offset, contents.length, (byte) 0);
+      assertThatThrownBy(reader::run).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  private static Replayer createReplayer() {
+    return new Replayer(new ReplayFormat(4, 20, 600, 10, 100, 4), BucketRange.ALL, new Metrics());
   }
 
   private void writeRecords(RecordStore store, int count) {
@@ -116,16 +168,20 @@ class LayerMergeTest {
         builder.addRecords(records);
       }
       assertThat(cursor.matchesDigest()).isTrue();
-      UploadSource upload = builder.finishFile(cursor.getBucketDigests());
-      CheckpointFile file =
-          builder.describeFile(new StoredFile(position, 0, upload.sizeBytes(), upload.hash()));
-      upload
-          .contents()
-          .readRange(0, (int) upload.sizeBytes(), bytes -> contentsByFile.put(file, bytes));
-      assertThat(FileHash.computeHash(contentsByFile.get(file))).isEqualTo(upload.hash());
-      layers.add(file);
+      addLayer(builder, cursor.getBucketDigests());
     }
     return !cursor.lacksTombstones();
+  }
+
+  private void addLayer(FileBuilder builder, long[] bucketDigests) {
+    UploadSource upload = builder.finishFile(bucketDigests);
+    CheckpointFile file =
+        builder.describeFile(new StoredFile(position, 0, upload.sizeBytes(), upload.hash()));
+    upload
+        .contents()
+        .readRange(0, (int) upload.sizeBytes(), bytes -> contentsByFile.put(file, bytes));
+    assertThat(FileHash.computeHash(contentsByFile.get(file))).isEqualTo(upload.hash());
+    layers.add(file);
   }
 
   private long sumPartitionDigests() {
@@ -136,22 +192,33 @@ class LayerMergeTest {
   }
 
   private long computeDigest(HashRange range) {
-    try (var store = new RecordStore(StoreSettings.ofTinySizes(4096))) {
-      var merge = new LayerMerge(layers, this::readIndex, range);
-      while (!merge.isFinished()) {
-        for (BlockCursor cursor : merge.listCursors()) {
-          if (cursor.needsFrames()) {
-            cursor.setFrames(readRange(cursor.findNextRange(random.nextInt(400))));
-          }
+    var digest = new AtomicLong();
+    runScan(
+        new LayerMerge(layers, this::readIndex, range),
+        (version, bytes, prefix, sortKey, sortKeySize, value, valueSize, expiryMillis) ->
+            digest.addAndGet(
+                RecordStore.computeDigest(
+                    MutationSink.copyKey(bytes, prefix, sortKey, sortKeySize),
+                    version,
+                    Arrays.copyOfRange(bytes, value, value + valueSize),
+                    expiryMillis)));
+    return digest.get();
+  }
+
+  private void runScan(BlockScan scan, MutationSink sink) {
+    while (!scan.isFinished()) {
+      for (BlockCursor cursor : scan.listCursors()) {
+        if (cursor.needsFrames()) {
+          cursor.setFrames(readRange(cursor.findNextRange(random.nextInt(400))));
         }
-        merge.runStep(1 + random.nextInt(300)).emitRecords(store.getRestoreSink());
       }
-      return store.getDigest();
+      scan.runStep(1 + random.nextInt(300)).emitRecords(sink);
     }
   }
 
   private BlockIndex readIndex(CheckpointFile file) {
-    return BlockIndex.decodeIndex(file, readRange(file.getIndexRange()));
+    return indexesByFile.computeIfAbsent(
+        file, _ -> BlockIndex.decodeIndex(file, readRange(file.getIndexRange())));
   }
 
   private byte[] readRange(FileRange range) {
