@@ -15,3 +15,5 @@ second cause: on full disks, a reader now [replays what is released](checkpoint-
 So would resuming them: a chunk has no index, so a successor cannot tell whether one in the middle was lost, and no digest has confirmed its predecessor's records. Neither was built.
 
 **Test.** `SpaceLimitScenarioTest.resumesCommitsAfterManyFailuresOfOneCheckpoint`. `resumesCommitsAfterManyFailuresOfCheckpointOfOnePartition` is expected to fail.
+
+**Since [checkpoints are files](../../decisions/file-service.md),** its test in `SpaceLimitScenarioTest` passes, and the known issue is closed.

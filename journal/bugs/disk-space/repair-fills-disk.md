@@ -13,3 +13,5 @@ Requesting a checkpoint at the moment of the failure made the test pass once. It
 The manual already allows twice the log's size during a repair (C26), and no commit is refused while F+1 replicas have space (C24). So this is a stated limit.
 
 **Test.** `SpaceLimitScenarioTest.repairsSpareOnDiskOfRecommendedSize`, expected to fail.
+
+**Since [checkpoints are files](../../decisions/file-service.md),** its test in `SpaceLimitScenarioTest` passes, and the known issue is closed.

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.protocol.Role;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,8 +21,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CheckpointPaceScenarioTest {
   private static final int SAMPLE_COMMIT_COUNT = RECORD_COUNT / 10;
 
+  /** Two tests judge each of these long runs. */
+  private static final Map<List<Number>, List<Long>> SAMPLES_BY_SETUP = new HashMap<>();
+
   @Test
-  @ExpectedToFail("checkpoint-rate-is-uneven: a checkpoint is written in half of its interval")
+  @ExpectedToFail("checkpoint-rate-is-uneven: checkpoints pause between their intervals")
   void writesCheckpointsOfAllShardsAsEvenShareOfLog() {
     ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 4, 0), 64 << 10);
     try (var cluster = startOnSharedFileSystem(spec, 100, /* hasBudget= */ true)) {
@@ -50,19 +55,27 @@ class CheckpointPaceScenarioTest {
         .sum();
   }
 
-  @Test
-  @ExpectedToFail("checkpoint-rate-is-uneven: a checkpoint is written in half of its interval")
-  void keepsPeakCheckpointRateNearMean() {
-    List<Long> sampleBytes = sampleCheckpoints(3, 5.5, 2);
+  @ParameterizedTest(name = "{0} shards, {1} checkpoints of space, commit rate steps by {2}")
+  @CsvSource({"3, 4.2, 1, 1.5", "3, 4.6, 2, 1.5", "3, 5.5, 2, 1.5", "6, 4.6, 1, 1.5", "6, 8, 2, 2"})
+  @ExpectedToFail("checkpoint-rate-is-uneven: checkpoints pause between their intervals")
+  void keepsPeakCheckpointRateNearMean(
+      int shardCount, double checkpointsPerCopy, int rateFactor, double maxPeakRatio) {
+    List<Long> sampleBytes = getSamples(shardCount, checkpointsPerCopy, rateFactor);
     double meanBytes = sampleBytes.stream().mapToLong(Long::longValue).average().orElseThrow();
-    assertThat(Collections.max(sampleBytes) / meanBytes).isLessThan(1.5);
+    assertThat(Collections.max(sampleBytes) / meanBytes).isLessThan(maxPeakRatio);
   }
 
   @ParameterizedTest(name = "{0} shards, {1} checkpoints of space, commit rate steps by {2}")
   @CsvSource({"3, 4.2, 1", "3, 4.6, 2", "3, 5.5, 2", "6, 4.6, 1", "6, 8, 2"})
   void refusesNoCommitOnSmallDisks(int shardCount, double checkpointsPerCopy, int rateFactor) {
-    assertThat(sampleCheckpoints(shardCount, checkpointsPerCopy, rateFactor))
+    assertThat(getSamples(shardCount, checkpointsPerCopy, rateFactor))
         .anyMatch(sizeBytes -> sizeBytes > 0);
+  }
+
+  private static List<Long> getSamples(int shardCount, double checkpointsPerCopy, int rateFactor) {
+    return SAMPLES_BY_SETUP.computeIfAbsent(
+        List.of(shardCount, checkpointsPerCopy, rateFactor),
+        _ -> sampleCheckpoints(shardCount, checkpointsPerCopy, rateFactor));
   }
 
   /** A sample is measured per commit, because the pace is meant to follow the commit rate. */

@@ -6,8 +6,10 @@ import static io.sealstore.log.storage.StorageFixture.createEntry;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.MemoryDirectory;
 import io.sealstore.log.disk.Disk.Queue;
 import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
@@ -22,6 +24,22 @@ class TrimTest {
 
   private final StorageFixture fixture = new StorageFixture(5);
   private final Node node = fixture.startMember(SETTINGS);
+
+  /** A trim frees only whole files. */
+  @Test
+  void keepsEachLogFileSmallPartOfCapacity() {
+    int capacityBytes = 600_000;
+    var files =
+        new FileSettings(
+            MemoryDirectory.SECTOR_BYTES, 8 << 10, 1 << 20, 16 << 10, 64 << 10, 8 << 10);
+    Node member =
+        fixture.startMember(StorageFixture.SETTINGS.withFiles(files.withCapacity(capacityBytes)));
+    member.writeEntries(1, 1, 200);
+
+    assertThat(member.disk.listLogFiles())
+        .isNotEmpty()
+        .allMatch(name -> member.disk.openFile(name).getSize() <= capacityBytes / 10);
+  }
 
   @Test
   void discardsNothingBeforeTrimIsDurable() {
