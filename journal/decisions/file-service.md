@@ -48,6 +48,8 @@ C is a replica's part of a full checkpoint, and F its live files. The scenarios 
 | **And waiting uploads count when a stripe is chosen** | No refusal. Twelve writers had picked the same stripe; this was measured together with other fixes. |
 
 - **Under a quota** each small file released a whole pool file, whose rest nobody counted. The pool drained, and the node ran into the quota. It now remembers for a minute how much it owned when an allocation failed.
+- **Six stripes on one file system of 4.6 C are at the limit.** After unrelated changes, one replica refused writes again. A smaller plan for the log did not help. Two changes each did, in one run, and both were kept:
+  a node's share no longer grows with its files when a stripe is chosen, and nodes give up their surplus earlier.
 - **A late tables file slowed nothing,** because the slowdown applied only to an incomplete checkpoint.
 - **The pace is less even than before:** a peak of 3.4 to 5.1 times the mean, against under 1.5. A checkpoint is written in half of its interval, and slices of equal age are rewritten together. This is a known issue.
 

@@ -85,8 +85,11 @@ final class SpaceMonitor {
     return context.health().isDiskFull;
   }
 
+  /** A share of a file system grows with the node's files, which must not attract more of them. */
   long getTotalBytes() {
-    return totalBytes;
+    return settings.shareCount() > 1 && !settings.hasCapacity()
+        ? totalBytes - files.getAllocatedBytes()
+        : totalBytes;
   }
 
   boolean hasSpace(long sizeBytes, boolean mayUseReserve) {
@@ -193,7 +196,9 @@ final class SpaceMonitor {
 
     catalog.setMaxFileBytes(getMaxFileBytes());
 
-    if (settings.shareCount() > 1 && space.unallocatedBytes() < 2 * getMaxFileBytes()) {
+    // The next stored files need unallocated space too.
+    if (settings.shareCount() > 1
+        && space.unallocatedBytes() < 2 * getMaxFileBytes() + reserve.getCheckpointBytes() / 2) {
       contentionEndNanos = context.environment().getNanoTime() + CONTENTION_NANOS;
     }
 
