@@ -51,7 +51,7 @@ C is a replica's part of a full checkpoint, and F its live files. The scenarios 
 - **Six stripes on one file system of 4.6 C are at the limit.** After unrelated changes, one replica refused writes again. A smaller plan for the log did not help. Two changes each did, in one run, and both were kept:
   a node's share no longer grows with its files when a stripe is chosen, and nodes give up their surplus earlier.
 - **A late tables file slowed nothing,** because the slowdown applied only to an incomplete checkpoint.
-- **The pace is less even than before:** a peak of 3.4 to 5.1 times the mean, against under 1.5. A checkpoint is written in half of its interval, and slices of equal age are rewritten together. This is a known issue.
+- **The pace is less even than before:** a peak of 3.0 to 5.5 times the mean, against under 1.5. A checkpoint is written in half of its interval, and slices of equal age are rewritten together. This is a known issue.
 
 A run with 40M records had peaked at 63 GB of disk, against 32 GB before replicas allocated their reserve. By arithmetic, three reserves of 1.5 checkpoints of 5.5 GB explain 25 GB of the difference. It was not run again.
 

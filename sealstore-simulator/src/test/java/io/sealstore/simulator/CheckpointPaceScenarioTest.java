@@ -20,12 +20,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CheckpointPaceScenarioTest {
   private static final int SAMPLE_COMMIT_COUNT = RECORD_COUNT / 10;
+  private static final String UNEVEN_RATE =
+      "checkpoint-rate-is-uneven: checkpoints pause between their intervals";
 
   /** Two tests judge each of these long runs. */
   private static final Map<List<Number>, List<Long>> SAMPLES_BY_SETUP = new HashMap<>();
 
   @Test
-  @ExpectedToFail("checkpoint-rate-is-uneven: checkpoints pause between their intervals")
+  @ExpectedToFail(UNEVEN_RATE)
   void writesCheckpointsOfAllShardsAsEvenShareOfLog() {
     ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 4, 0), 64 << 10);
     try (var cluster = startOnSharedFileSystem(spec, 100, /* hasBudget= */ true)) {
@@ -55,10 +57,37 @@ class CheckpointPaceScenarioTest {
         .sum();
   }
 
-  @ParameterizedTest(name = "{0} shards, {1} checkpoints of space, commit rate steps by {2}")
-  @CsvSource({"3, 4.2, 1, 1.5", "3, 4.6, 2, 1.5", "3, 5.5, 2, 1.5", "6, 4.6, 1, 1.5", "6, 8, 2, 2"})
-  @ExpectedToFail("checkpoint-rate-is-uneven: checkpoints pause between their intervals")
-  void keepsPeakCheckpointRateNearMean(
+  @Test
+  @ExpectedToFail(UNEVEN_RATE)
+  void keepsPeakRateNearMeanOnSmallestDisks() {
+    assertPeakNearMean(3, 4.2, 1, 1.5);
+  }
+
+  @Test
+  @ExpectedToFail(UNEVEN_RATE)
+  void keepsPeakRateNearMeanOnSmallDisksWithRateSteps() {
+    assertPeakNearMean(3, 4.6, 2, 1.5);
+  }
+
+  @Test
+  @ExpectedToFail(UNEVEN_RATE)
+  void keepsPeakRateNearMeanWithRateSteps() {
+    assertPeakNearMean(3, 5.5, 2, 1.5);
+  }
+
+  @Test
+  @ExpectedToFail(UNEVEN_RATE)
+  void keepsPeakRateNearMeanOnSmallDisksOfSixShards() {
+    assertPeakNearMean(6, 4.6, 1, 1.5);
+  }
+
+  @Test
+  @ExpectedToFail(UNEVEN_RATE)
+  void keepsPeakRateNearMeanOnLargeDisksOfSixShards() {
+    assertPeakNearMean(6, 8, 2, 2);
+  }
+
+  private static void assertPeakNearMean(
       int shardCount, double checkpointsPerCopy, int rateFactor, double maxPeakRatio) {
     List<Long> sampleBytes = getSamples(shardCount, checkpointsPerCopy, rateFactor);
     double meanBytes = sampleBytes.stream().mapToLong(Long::longValue).average().orElseThrow();
