@@ -39,7 +39,7 @@ Every role still takes 35 to 40% more per commit, the sequencer and storage too,
 
 **On 14 quiet CPUs the gap is larger,** 53%: 103, 108 and 112 thousand commits/s against 194, 231 and 237. At a higher rate, more seats are held by abandoned holds.
 A run at a similar share of held seats had 1.25 declines and about 2.1 reads per commit, against 0.64 and 1.2. So the form sends about 45% more requests per commit,
-and would be 30% slower even if expiry and keys cost nothing. The goal of 15% cannot be met in commits per second.
+and by that estimate would be about 30% slower even if expiry and keys cost nothing. So the goal of 15% seems out of reach in commits per second.
 
 The largest avoidable cost was the reader's expiry heap: its store thread took 12 us per commit instead of 5.4. Most holds are overwritten within 10 ms, but each left an element
 that cost a lookup and a removal 10 s later, partly while the reader's loop waited. `RecentExpiries` now drops those first. In profiles on a busy machine, purges fell from 7.7 to 4.6% of the reader,
