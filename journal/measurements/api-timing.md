@@ -147,3 +147,29 @@ the sweeper's interval of 100 ms. Python has no conditional commit, so its row i
 | **One transaction scans 32 partitions** | 103 to 172 ms in a second run at a load average of 50 to 117, in which a put took 7 to 17 ms: 8 to 19 times a put. In a third, at about 30: 63 to 110 ms on the cold, small cluster, and 29 / 22 / 73 ms at 40 million records, beside puts of 4 to 7 ms. |
 
 A range of 100,000 records goes at 340,000 a second in Java. Scan and commit alternate; overlapping them was not tried.
+
+## 0.4.0 against 0.3.0
+
+fc0512e1 and 3aa1c691 alternated on a quiet 32-core virtual machine, each with a default local cluster. There are two runs of each, because the first pair exceeded its time limit.
+Each workload was measured for only 1 to 3 s on servers that were still compiling, so small differences mean nothing.
+
+| Per second | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `contended`, scale 0.02, 1,024 clients, 1,000 commits | 113, 119 | **89, 97** |
+| `browse`, 1,000 commits | 13.1, 14.2 | 13.4, 13.4 |
+| `inventory`, 1,000 commits | 80, 89 | 119, 100 |
+| HTTP read, 1,000 requests | 21.7, 18.1 | 18.6, 18.9 |
+| HTTP scan | 16.5, 16.3 | **12.9, 14.8** |
+| HTTP commit | 36.1, 33.3 | 37.3, 36.4 |
+| HTTP booking | 9.8, 8.2 | 20.9, 7.1 |
+| YCSB A, 1,000 operations | 25.8, 27.3 | 32.7, 30.5 |
+| YCSB C | 25.3, 26.9 | 40.1, 36.1 |
+| YCSB E | 2.7, 4.3 | 4.0, 3.3 |
+| Python on one key, 1 process, commits | 190, 161 | 326, 215 |
+| 8 processes | 154, 154 | 217, 189 |
+| 64 processes | 62, 72 | 182, 187 |
+
+Over the 101 rows of `bench-api`, the geometric mean of the median latencies is 0.81 times that of 0.3.0. Three rows are over 10% slower: a put if a value matches (2.8 to 3.9 ms),
+the deletion of 100 keys by prefix (35 to 46 ms) and a shuffled load of 30,000 records (392 to 456 ms). The short commands took 0.63 to 0.83 s before, and 0.68 to 0.96 s now.
+
+**Open.** `contended` is a fifth slower, and HTTP scans about 15%. Neither was profiled.
