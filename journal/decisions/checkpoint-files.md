@@ -45,7 +45,9 @@ On 32 quiet CPUs. The first version completed each checkpoint within half an int
 | Rolling checkpoints | 232, 236, 250 | 20, 23, 18 | 6.2, 5.9, 5.7 | 5.5, 5.2, 5.0 |
 | First version | 205, 214, 232 | 31, 30, 28 | 6.9, 6.5, 6.4 | 4.8, 4.5, 4.4 |
 
-The store's thread limits that benchmark, and the scan took its share in bursts. So a checkpoint now takes 0.85 intervals where the disks have room, and the cursor reuses its hashes. The table does not include those two changes.
+The store's thread limits that benchmark, and the scan took its share in bursts. So a checkpoint now takes 0.85 intervals where the disks have room, and the cursor reuses its hashes.
+With both, three more alternating runs gave 234, 201 and 226 thousand commits/s against 223, 251 and 206, and a cold p99 of 25, 35 and 27 ms against 24, 19 and 32.
+That is within the noise. The store's thread still takes 0.4 us more per commit, and the objective was met in one run against two.
 
 One run of `scripts/benchmark restart` with the first version, at 40M records and 159,000 commits/s:
 
