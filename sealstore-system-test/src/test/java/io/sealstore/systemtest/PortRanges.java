@@ -2,7 +2,12 @@ package io.sealstore.systemtest;
 
 import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
-import java.util.BitSet;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Gives each cluster its own ports. A port that is free may belong to a node that is stopped. */
 final class PortRanges {
@@ -12,18 +17,40 @@ final class PortRanges {
   private static final int RANGE_SIZE =
       LocalTopology.PORTS_PER_NODE * LARGEST_TOPOLOGY.createConfig("test").nodes().size();
 
-  private static final BitSet RESERVED_PORTS = new BitSet();
+  private static final int FIRST_PORT = 10_000;
+
+  /** Linux gives the ports from here on to outgoing connections. */
+  private static final int END_PORT = 32_768;
+
+  /** The ranges are adjacent. Random ones would leave a quarter of the ports in gaps. */
+  private static final List<Integer> UNUSED_BASE_PORTS = new ArrayList<>();
+
+  static {
+    for (int port = FIRST_PORT; port + RANGE_SIZE <= END_PORT; port += RANGE_SIZE) {
+      UNUSED_BASE_PORTS.add(port);
+    }
+    // Concurrent runs on one machine then rarely choose the same range.
+    Collections.shuffle(UNUSED_BASE_PORTS);
+  }
 
   private PortRanges() {}
 
   /** Returns the first port of a range that is free and that no other call returns. */
   static synchronized int reserveRange() throws IOException {
-    while (true) {
-      int basePort = LARGEST_TOPOLOGY.withFreePorts().basePort();
-      if (RESERVED_PORTS.get(basePort, basePort + RANGE_SIZE).isEmpty()) {
-        RESERVED_PORTS.set(basePort, basePort + RANGE_SIZE);
+    while (!UNUSED_BASE_PORTS.isEmpty()) {
+      int basePort = UNUSED_BASE_PORTS.removeLast();
+      if (IntStream.range(basePort, basePort + RANGE_SIZE).allMatch(PortRanges::isPortFree)) {
         return basePort;
       }
+    }
+    throw new IOException("no range of rangeSize=" + RANGE_SIZE + " ports is left");
+  }
+
+  private static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, /* backlog= */ 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 }
