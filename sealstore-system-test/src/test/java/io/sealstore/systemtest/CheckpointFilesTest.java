@@ -118,7 +118,7 @@ class CheckpointFilesTest {
   @Test
   void erasesDeletedValueFromStorageNodesAndReaders() throws Exception {
     startWithCheckpoint(/* tolerance= */ 1);
-    // Random bytes do not compress, and short ones seldom cross a page's checksum.
+    // Random bytes do not compress.
     byte[] marker = new byte[16];
     new Random(3).nextBytes(marker);
     byte[] value = new String(marker, ISO_8859_1).repeat(3).getBytes(ISO_8859_1);
@@ -228,7 +228,7 @@ class CheckpointFilesTest {
     for (Path nodeDirectory : listFiles(directory.resolve("source/data"))) {
       for (Path file : listFiles(nodeDirectory)) {
         try {
-          if (Files.readString(file, ISO_8859_1).contains(new String(marker, ISO_8859_1))) {
+          if (readContents(file).contains(new String(marker, ISO_8859_1))) {
             matches.add(file);
           }
         } catch (NoSuchFileException _) {
@@ -237,6 +237,12 @@ class CheckpointFilesTest {
       }
     }
     return matches;
+  }
+
+  /** Omits the checksum after each page of a stored file, which can divide a value. */
+  private static String readContents(Path file) throws IOException {
+    String contents = Files.readString(file, ISO_8859_1);
+    return isStoredFile(file) ? contents.replaceAll("(?s)(.{4092}).{4}", "$1") : contents;
   }
 
   private static boolean isStoredFile(Path file) {
