@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.AdminMessage.FinalizeRequest;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,12 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes of this build's version and of the next one, and the change of the cluster version. */
+/** Nodes of this build's version and of the previous one, and the change of the cluster version. */
 @SuppressWarnings("NullAway.Init")
 class RollingUpgradeScenarioTest {
-  private static final int OLD_VERSION = VersionRange.SUPPORTED.highest();
-  private static final int NEW_VERSION = OLD_VERSION + 1;
-  private static final VersionRange NEW_RELEASE = new VersionRange(OLD_VERSION, NEW_VERSION);
+  private static final int OLD_VERSION = VersionRange.SUPPORTED.lowest();
+  private static final int NEW_VERSION = VersionRange.SUPPORTED.highest();
+  private static final VersionRange OLD_RELEASE = new VersionRange(OLD_VERSION, OLD_VERSION);
+  private static final VersionRange NEW_RELEASE = VersionRange.SUPPORTED;
   private static final Key SALES = Key.of("sales", "count");
 
   @AutoClose private SimulatedCluster cluster;
@@ -40,7 +42,7 @@ class RollingUpgradeScenarioTest {
     startCluster(seed);
 
     restartNodes(cluster.getNodes(), NEW_RELEASE);
-    restartNodes(cluster.getNodes().reversed(), VersionRange.SUPPORTED);
+    restartNodes(cluster.getNodes().reversed(), OLD_RELEASE);
     restartNodes(cluster.getNodes(), NEW_RELEASE);
     assertThat(cluster.getLayout().clusterVersion()).isEqualTo(OLD_VERSION);
     finalizeUpgrade();
@@ -66,7 +68,9 @@ class RollingUpgradeScenarioTest {
 
     restartNodes(List.of(reader), NEW_RELEASE);
     for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
-      cluster.getOperator().sendRequest(server.getId(), id -> new TrimLease(id, 1, 5000));
+      cluster
+          .getOperator()
+          .sendRequest(server.getId(), id -> new TrimLease(id, 1, 5000, OLD_VERSION));
     }
     assertRefusal("a running backup or export does not support");
 
@@ -83,7 +87,7 @@ class RollingUpgradeScenarioTest {
     MessageRule seals = cluster.holdMessages(Seal.class);
     assertThat(requestFinalization(/* isDryRun= */ false)).isEmpty();
 
-    restartNode(cluster.getNodes(Role.READER).getFirst(), VersionRange.SUPPORTED);
+    restartNode(cluster.getNodes(Role.READER).getFirst(), OLD_RELEASE);
     cluster.runFor(Duration.ofMillis(300));
     seals.releaseMessages();
     cluster.runFor(Duration.ofSeconds(2));
@@ -98,14 +102,17 @@ class RollingUpgradeScenarioTest {
     restartNodes(cluster.getNodes(), NEW_RELEASE);
     finalizeUpgrade();
 
-    restartNode(cluster.getNodes(Role.READER).getFirst(), VersionRange.SUPPORTED);
+    restartNode(cluster.getNodes(Role.READER).getFirst(), OLD_RELEASE);
 
     assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(1)))
         .hasStackTraceContaining("the cluster has been finalized at clusterVersion=" + NEW_VERSION);
   }
 
   private void startCluster(long seed) {
-    cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 1, 1, 0));
+    cluster = new SimulatedCluster(new Simulation(seed), ClusterSpec.of(1, 1, 1, 0));
+    cluster.getNodes().forEach(node -> node.setVersions(OLD_RELEASE));
+    cluster.startNodes();
+    cluster.waitUntilServing();
     client = cluster.connectClient().getApi();
   }
 

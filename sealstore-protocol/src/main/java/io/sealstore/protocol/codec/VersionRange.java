@@ -8,7 +8,7 @@ public record VersionRange(int lowest, int highest) {
   public static final int FIRST_VERSION = 4;
 
   /** The versions of this build: its own, and at most the previous one. */
-  public static final VersionRange SUPPORTED = new VersionRange(4, 4);
+  public static final VersionRange SUPPORTED = new VersionRange(4, 5);
 
   /** Returns the first version that has a message, component or enum constant. */
   public static int getFirstVersion(AnnotatedElement element) {
