@@ -285,26 +285,28 @@ public final class NodeServer {
    */
   public static boolean usesIoThread(ClusterConfig cluster, NodeConfig node) {
     return (node.roles().contains(Role.READER) || node.roles().contains(Role.SEQUENCER))
-        && hasSpareCpus(cluster);
-  }
-
-  private static boolean hasSpareCpus(ClusterConfig cluster) {
-    return !cluster.usesOneHost()
+        && !cluster.usesOneHost()
         && Runtime.getRuntime().availableProcessors() >= MIN_IO_THREAD_CPU_COUNT;
   }
 
-  /** A gateway leaves one CPU to its own loop, and one to the kernel's receive path. */
   private void offloadSockets(NetworkHost host, EventLoopGroup ioLoops) {
     List<EventLoop> loops = new ArrayList<>();
     ioLoops.forEach(loop -> loops.add((EventLoop) loop));
     if (usesIoThread(reloader.getCluster(), node)) {
       host.offloadSockets(loops.getFirst());
     }
-    if (node.hasRole(Role.GATEWAY) && hasSpareCpus(reloader.getCluster())) {
-      int threadCount =
-          Math.min(Runtime.getRuntime().availableProcessors() - 2, MAX_CLIENT_THREAD_COUNT);
-      host.offloadClientSockets(loops.subList(1, 1 + threadCount), MIN_OFFLOADED_CONNECTION_COUNT);
+    if (node.hasRole(Role.GATEWAY)) {
+      host.offloadClientSockets(
+          loops.subList(1, 1 + getClientThreadCount()), MIN_OFFLOADED_CONNECTION_COUNT);
     }
+  }
+
+  /** A gateway leaves one CPU to its own loop, and one to the kernel's receive path. */
+  private int getClientThreadCount() {
+    int spareCpuCount =
+        reloader.getCluster().usesOneHost() ? 0 : Runtime.getRuntime().availableProcessors() - 2;
+    return Math.clamp(
+        Integer.getInteger("sealstore.socketThreads", spareCpuCount), 0, MAX_CLIENT_THREAD_COUNT);
   }
 
   private @Nullable HttpService startHttpService() throws IOException {
