@@ -366,12 +366,14 @@ public final class NodeServer {
       gracefulStopTask.run();
     }
     LOG.info(
-        "Started member={} version={} roles={} address={} listenAddress={} dataDirectory={}",
+        "Started member={} version={} roles={} address={} listenAddress={} dataDirectory={}"
+            + " uptimeMillis={}",
         environment.getSelf(),
         Build.VERSION,
         node.roles(),
         node.address(),
         node.listenAddress(),
-        dataDirectory);
+        dataDirectory,
+        ManagementFactory.getRuntimeMXBean().getUptime());
   }
 }

@@ -79,17 +79,20 @@ class LazyLoadScenarioTest {
   }
 
   @Test
-  void replaysBeforeItLoads() {
+  void loadsRecordsWhileReplayIsDelayed() {
     reader.kill();
     IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 50));
     MessageRule heldEntries = cluster.holdMessages(LogMessage.StoredEntries.class);
     reader.start();
 
     cluster.runFor(Duration.ofSeconds(3));
-    assertThat(reader.getMetric("reader_loading")).isOne();
+    assertThat(reader.getMetric("reader_loading")).isZero();
+    assertThat(reader.getMetric("reader_records")).isGreaterThan(RECORD_COUNT);
+    assertThat(reader.getMetric("reader_serving")).isZero();
     heldEntries.releaseMessages();
 
     waitUntilLoaded();
+    assertRecordsAreReadable();
     assertThat(reader.getCounter("restore_restarts")).isZero();
   }
 

@@ -15,8 +15,8 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.store.PartialStore;
-import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's part in rule 11: it restores its shard, writes checkpoints and trims the log. */
@@ -48,6 +48,7 @@ public final class Checkpoints {
   private final CheckpointCatalog catalog = new CheckpointCatalog();
   private final CheckpointLocator locator;
   private final EntryPipeline pipeline;
+  private final LayerFetcher layerFetcher;
   private final FileLoader.Services loadServices;
   private final CheckpointScheduler scheduler;
   private final LogTrimmer trimmer;
@@ -84,12 +85,14 @@ public final class Checkpoints {
         new EntryPipeline(
             context, fetcher, settings.stepBytes(), this::loadFiles, this::abortRestore);
     Worker compressor = environment.createWorker("compressor");
-    this.loadServices =
-        new FileLoader.Services(
+    this.layerFetcher =
+        new LayerFetcher(
             environment,
-            settings,
             new FileReader(context),
-            List.of(compressor, environment.createWorker("loader")));
+            settings.stepBytes(),
+            /* lookupWorker= */ environment.createWorker("loader"),
+            /* scanWorker= */ compressor);
+    this.loadServices = new FileLoader.Services(environment.getMetrics(), settings, layerFetcher);
     var diskPressure = new DiskPressureTracker(environment);
     this.scheduler =
         new CheckpointScheduler(
@@ -143,15 +146,13 @@ public final class Checkpoints {
     Objects.requireNonNull(fileLoader).requestPartition(partitionHash);
   }
 
-  /** Must be called in every flush. Without {@code mayScan}, only requested partitions load. */
-  public void continueLoading(boolean mayScan) {
+  /** Must be called in every flush. */
+  public void continueLoading() {
     if (fileLoader == null) {
       return;
     }
     if (!fileLoader.isComplete()) {
-      if (mayScan) {
-        fileLoader.continueScans();
-      }
+      fileLoader.continueScans();
     } else if (fileLoader.matchesDigest()) {
       stopLoading();
       listener.handleLoaded();
@@ -243,6 +244,7 @@ public final class Checkpoints {
     if (fileLoader != null) {
       fileLoader.stopLoading();
       fileLoader = null;
+      layerFetcher.retainFiles(Set.of());
     }
   }
 

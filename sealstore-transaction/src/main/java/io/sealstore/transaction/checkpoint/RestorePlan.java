@@ -7,7 +7,6 @@ import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.file.BlockIndex;
 import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.store.RecordStore;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -57,9 +56,7 @@ record RestorePlan(Checkpoint tables, List<Source> sources) {
     long digest = 0;
     for (Source source : listSourcesWithFiles()) {
       CheckpointFile newest = source.checkpoint().manifest().files().getLast();
-      int from = source.buckets().from() - newest.buckets().from();
-      int to = from + source.buckets().getBucketCount();
-      digest += Arrays.stream(getIndex.apply(newest).bucketDigests(), from, to).sum();
+      digest += getIndex.apply(newest).computeDigest(newest, source.buckets());
     }
     return digest;
   }

@@ -1,6 +1,8 @@
 package io.sealstore.transaction.file;
 
 import io.sealstore.protocol.log.StoredFile;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Traverses adjacent blocks of a file. Its caller fetches their bytes, so it never blocks. */
 public final class BlockCursor {
@@ -30,12 +32,18 @@ public final class BlockCursor {
 
   /** Returns the next blocks: at least one, and otherwise at most {@code maxBytes}. */
   public FileRange findNextRange(int maxBytes) {
-    long position = index.getPosition(nextBlock);
-    int toBlock = nextBlock + 1;
-    while (toBlock < endBlock && index.getPosition(toBlock + 1) - position <= maxBytes) {
-      toBlock++;
+    return getRange(nextBlock, findEndBlock(nextBlock, maxBytes));
+  }
+
+  /** Returns what {@link #findNextRange} will return, from now until the end. */
+  public List<FileRange> listRanges(int maxBytes) {
+    List<FileRange> ranges = new ArrayList<>();
+    for (int fromBlock = fetchedEndBlock; fromBlock < endBlock; ) {
+      int toBlock = findEndBlock(fromBlock, maxBytes);
+      ranges.add(getRange(fromBlock, toBlock));
+      fromBlock = toBlock;
     }
-    return new FileRange(file, position, Math.toIntExact(index.getPosition(toBlock) - position));
+    return ranges;
   }
 
   /** Takes the bytes of {@link #findNextRange}. */
@@ -57,5 +65,19 @@ public final class BlockCursor {
     int sizeBytes = (int) (index.getPosition(nextBlock + 1) - position);
     BlockCompression.decompressFrame(frames, (int) (position - fetchedPosition), sizeBytes, block);
     return index.keys()[nextBlock++];
+  }
+
+  private int findEndBlock(int fromBlock, int maxBytes) {
+    long position = index.getPosition(fromBlock);
+    int toBlock = fromBlock + 1;
+    while (toBlock < endBlock && index.getPosition(toBlock + 1) - position <= maxBytes) {
+      toBlock++;
+    }
+    return toBlock;
+  }
+
+  private FileRange getRange(int fromBlock, int toBlock) {
+    long position = index.getPosition(fromBlock);
+    return new FileRange(file, position, Math.toIntExact(index.getPosition(toBlock) - position));
   }
 }

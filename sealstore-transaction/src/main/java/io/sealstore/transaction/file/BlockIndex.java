@@ -1,5 +1,6 @@
 package io.sealstore.transaction.file;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
 import java.util.Arrays;
@@ -26,6 +27,12 @@ public record BlockIndex(long[] keys, long[] endPositions, long[] bucketDigests)
       throw new MalformedDataException("the index does not describe file=" + file);
     }
     return index;
+  }
+
+  /** Returns the digest of {@code buckets} in {@code file}, which has this index, and below it. */
+  public long computeDigest(CheckpointFile file, BucketRange buckets) {
+    int from = buckets.from() - file.buckets().from();
+    return Arrays.stream(bucketDigests, from, from + buckets.getBucketCount()).sum();
   }
 
   private boolean hasValidBlockSizes() {

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.reader;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
@@ -58,6 +60,7 @@ public final class Reader {
   private ShardState state;
   private boolean isServing;
   private long purgeLagMillis;
+  private long restoreStartNanos;
 
   public Reader(NodeContext context, ReaderSettings settings) {
     this.context = context;
@@ -93,8 +96,7 @@ public final class Reader {
             tailer,
             auditor,
             listener);
-    this.loader =
-        new ShardLoader(environment, settings, releases, tailer, checkpoints, () -> state);
+    this.loader = new ShardLoader(environment, settings, tailer, () -> state);
     addMessageHandlers(retention);
     this.memory =
         new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
@@ -181,9 +183,22 @@ public final class Reader {
   }
 
   private void loadState(long trimOffset) {
+    restoreStartNanos = environment.getNanoTime();
     checkpoints.startRestore(
         trimOffset,
         new CheckpointedState(state.getReplayer(), state.getStore(), state.getHistory()));
+  }
+
+  /** The phases overlap, so each one counts from the start of the restore. */
+  private void logPhase(String phase) {
+    LOG.info(
+        "Finished phase={} after elapsedMillis={} with appliedOffset={} logBytes={} recordCount={}",
+        phase,
+        NANOSECONDS.toMillis(environment.getNanoTime() - restoreStartNanos),
+        state.getAppliedOffset(),
+        // A worker imports the tables until the first offset is applied.
+        state.getAppliedOffset() == 0 ? 0 : state.getReplayer().getLogBytes(),
+        state.getStore().getRecordCount());
   }
 
   private void answerRequests() {
@@ -199,6 +214,9 @@ public final class Reader {
     context.health().isReaderServing = isServing;
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
+      if (!state.hasServed()) {
+        logPhase("replay");
+      }
       state.recordServing();
       reads.answerRequests(state);
       // A deferred write may have renewed a record that looks due, and no conflict would show it.
@@ -213,7 +231,7 @@ public final class Reader {
     if (state.isCorrupt()) {
       auditor.reportCorruptRecords();
     }
-    loader.continueLoading();
+    checkpoints.continueLoading();
     inspections.answerRequests();
     verdictService.answerRequests();
   }
@@ -326,23 +344,21 @@ public final class Reader {
 
     @Override
     public void handleRestored(long appliedOffset, long firstServedOffset) {
-      LOG.info(
-          "Replaying after appliedOffset={} with recordCount={}",
-          appliedOffset,
-          state.getStore().getRecordCount());
       state.finishRestore(appliedOffset, firstServedOffset);
+      logPhase("tables");
       tailer.start(appliedOffset + 1);
     }
 
     @Override
     public PartialStore startLoading() {
+      logPhase("search");
       return state.startLoading();
     }
 
     @Override
     public void handleLoaded() {
-      LOG.info("Loaded recordCount={} from the checkpoint", state.getStore().getRecordCount());
       loader.finishLoading();
+      logPhase("records");
     }
   }
 }

@@ -28,8 +28,11 @@ final class HashIndex {
   private static final int SLOT_COUNT_UNIT = 8;
   private static final int MAX_SLOT_COUNT = ((1 << TAG_BITS) - 1) * SLOT_COUNT_UNIT;
 
-  /** A table keeps its size if a smaller one would put an entry further from its home slot. */
-  private static final int MAX_SHRUNK_DISTANCE_BYTES = 64 * Long.BYTES;
+  /** A table grows, and does not shrink, if an entry would be further from its home slot. */
+  private static final int MAX_DISTANCE_BYTES = 64 * Long.BYTES;
+
+  /** Bounds that growth, because no size separates entries with equal tags. */
+  private static final int MAX_SLOTS_PER_ENTRY = 64;
 
   private static final int SHRUNK_SLOT_COUNT_PER_STEP = 1 << 16;
 
@@ -187,7 +190,15 @@ final class HashIndex {
     if (entryCounts[table] >= slotCount * 5L / 8) {
       return false;
     }
-    long slot = findLowerBound(getHomeSlot(hash), entry >>> TAG_SHIFT);
+    long homeSlot = getHomeSlot(hash);
+    long slot = findLowerBound(homeSlot, entry >>> TAG_SHIFT);
+    // A restore inserts in hash order. It crowds the first slots of a table that is sized for its
+    // present entries, which would take quadratic time.
+    if (slot - homeSlot > MAX_DISTANCE_BYTES
+        && slotCount / MAX_SLOTS_PER_ENTRY < entryCounts[table]
+        && slotCount < MAX_SLOT_COUNT / 2) {
+      return false;
+    }
     long gap = slot;
     while (readEntry(gap) != 0) {
       gap += Long.BYTES;
@@ -205,8 +216,7 @@ final class HashIndex {
   /** No home slot moves closer to the table's end, so the last slot stays empty. */
   private void growTable(int table) {
     int oldSlotCount = getSlotCount(table);
-    // A restore inserts in hash order, which would crowd the first slots of a growing table and
-    // take quadratic time. So a table starts with room for as many entries as its predecessor has.
+    // After a restore in hash order, a table will have about as many entries as its predecessor.
     int baseCount = oldSlotCount == 0 && table > 0 ? entryCounts[table - 1] : oldSlotCount;
     int slotCount = roundUpSlotCount(baseCount / SLOT_COUNT_UNIT * 3 / 2 * SLOT_COUNT_UNIT);
     Limits.checkLimit("slotCount", slotCount, MAX_SLOT_COUNT);
@@ -232,7 +242,7 @@ final class HashIndex {
         long homeOffset = getHomeOffset(entry >>> TAG_SHIFT, slotCount);
         long offset = Math.max(nextOffset, homeOffset);
         nextOffset = offset + Long.BYTES;
-        if (offset - homeOffset > MAX_SHRUNK_DISTANCE_BYTES
+        if (offset - homeOffset > MAX_DISTANCE_BYTES
             || nextOffset >= (long) slotCount * Long.BYTES) {
           return false;
         }

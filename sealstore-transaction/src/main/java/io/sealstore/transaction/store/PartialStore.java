@@ -64,6 +64,9 @@ public final class PartialStore implements MutationSink, AutoCloseable {
       int valueSize,
       long expiryMillis) {
     key.wrapPrefix(bytes, prefixOffset);
+    if (store.isSkipped(key.partitionHash, position)) {
+      return;
+    }
     if (isResident(key.partitionHash)) {
       applyWrite(
           position,

@@ -185,6 +185,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     writer.skipWritesThrough(buckets, snapshot);
   }
 
+  /** Returns whether {@link #skipMutationsThrough} covers a mutation. It does not wait. */
+  boolean isSkipped(long partitionHash, long position) {
+    return writer.isRestored(partitionHash, position);
+  }
+
   /** Passes the position of each later mutation, and what it adds to the digest, on the worker. */
   void setDigestListener(@Nullable LongLongConsumer listener) {
     flushWrites();

@@ -87,9 +87,13 @@ final class RecordWriter {
   }
 
   private boolean isRestored(Write write) {
-    return write.position <= maxRestoredSnapshot
-        && write.kind != Kind.RESTORE
-        && write.position <= restoredSnapshots[BucketRange.getBucket(write.key.partitionHash)];
+    return write.kind != Kind.RESTORE && isRestored(write.key.partitionHash, write.position);
+  }
+
+  /** Returns whether the restored records include a write. The owner may call this at any time. */
+  boolean isRestored(long partitionHash, long position) {
+    return position <= maxRestoredSnapshot
+        && position <= restoredSnapshots[BucketRange.getBucket(partitionHash)];
   }
 
   private void applyWrite(Write write, long record) {

@@ -1,6 +1,7 @@
 package io.sealstore.log.storage.file;
 
 import static io.sealstore.log.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
@@ -13,9 +14,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entries, markers, seals and trim offset on one node's disk. It knows no messages. */
 public final class LocalLog {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalLog.class);
+
   private final NodeContext context;
   private final EntryIndex index;
   private final StateStore state;
@@ -65,10 +70,17 @@ public final class LocalLog {
     DiskOwner owner = DiskOwner.of(context);
     int stripeCount = context.getTopology().stripeCount();
     var acceptsReadErrors = new AtomicBoolean();
+    long startNanos = context.environment().getNanoTime();
     disk.submit(
         Disk.Queue.STORAGE_STATE,
         directory -> new LogLoader(directory, owner, stripeCount).loadLog(acceptsReadErrors),
-        loaded -> start(context, disk, settings, loaded, onOpen));
+        loaded -> {
+          LOG.info(
+              "Finished phase=disk after elapsedMillis={} with scannedFileCount={}",
+              NANOSECONDS.toMillis(context.environment().getNanoTime() - startNanos),
+              loaded.scannedFileCount());
+          start(context, disk, settings, loaded, onOpen);
+        });
   }
 
   private static void start(

@@ -24,7 +24,8 @@ import java.util.function.Consumer;
 
 /**
  * The requests in flight to readers. A request moves to another replica if its reader fails, stays
- * clearly behind that replica, or refuses it for a reason that need not apply there.
+ * clearly behind that replica, is still loading, or refuses it for a reason that need not apply
+ * there.
  */
 public final class ReaderCalls {
   /**
@@ -200,6 +201,7 @@ public final class ReaderCalls {
     }
     return best.isHealthierThan(call.reader)
         && (!call.reader.isResponsive()
+            || call.reader.isLoading
             || (clock.getTickNanos() - call.sendNanos >= MIN_WAIT_NANOS
                 && best.isClearlyAheadOf(call.reader)));
   }

@@ -12,8 +12,9 @@ public final class RemoteReader {
   enum Health {
     CURRENT,
     LAGGING,
-    LOADING,
     FAR_BEHIND,
+    /** Its lookups in the files carry only a small part of a busy shard's reads. */
+    LOADING,
     SILENT,
     DOWN
   }
@@ -66,11 +67,11 @@ public final class RemoteReader {
     if (unansweredPollCount > MAX_UNANSWERED_POLLS) {
       return Health.SILENT;
     }
-    if (lagPollCount >= SnapshotHistory.MAX_LAG_POLLS) {
-      return Health.FAR_BEHIND;
-    }
     if (isLoading) {
       return Health.LOADING;
+    }
+    if (lagPollCount >= SnapshotHistory.MAX_LAG_POLLS) {
+      return Health.FAR_BEHIND;
     }
     return lagPollCount < MIN_LAG_POLLS ? Health.CURRENT : Health.LAGGING;
   }

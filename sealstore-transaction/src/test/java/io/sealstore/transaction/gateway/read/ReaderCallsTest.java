@@ -112,6 +112,30 @@ class ReaderCallsTest {
   }
 
   @Test
+  void sendsNoReadsToLoadingReaderWhileLoadedOneIsFarBehind() {
+    first.isLoading = true;
+    second.lagMillis = 400;
+    network.runFor(MILLISECONDS.toNanos(500));
+    sendReads(300);
+
+    assertAllReadsSucceed();
+    assertThat(first.readCount).isZero();
+  }
+
+  @Test
+  void movesReadsBackFromLoadingReaderAfterPauseOfLoadedOne() {
+    first.isLoading = true;
+    network.runFor(MILLISECONDS.toNanos(500));
+    network.setIsolated(second.nodeId, true);
+    sendReads(150);
+    network.setIsolated(second.nodeId, false);
+    sendReads(100);
+
+    assertAllReadsSucceed();
+    assertThat(first.readCount).isPositive();
+  }
+
+  @Test
   void movesReadsThatReaderRefusesBeforeItsNextReport() {
     second.lagMillis = 15;
     sendReads(100);
@@ -192,6 +216,10 @@ class ReaderCallsTest {
     long lagMillis;
     long maxSnapshot = Long.MAX_VALUE;
     boolean isServing = true;
+
+    /** A loading reader answers no read. */
+    boolean isLoading;
+
     int readCount;
     List<Mismatch> mismatches = List.of();
 
@@ -205,7 +233,7 @@ class ReaderCallsTest {
           (sender, _) ->
               sender.send(
                   new ReaderProgress(
-                      getSnapshot(), isServing, false, buckets, 0, Long.MAX_VALUE, false)));
+                      getSnapshot(), isServing, false, buckets, 0, Long.MAX_VALUE, isLoading)));
       environment.addMessageHandler(
           ShardCompare.class,
           (sender, compare) ->
@@ -215,7 +243,9 @@ class ReaderCallsTest {
           ShardRead.class,
           (sender, read) -> {
             readCount++;
-            answerRead(sender, read.request());
+            if (!isLoading) {
+              answerRead(sender, read.request());
+            }
           });
     }
 

@@ -1,0 +1,91 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.log.client.FileReader;
+import io.sealstore.protocol.message.FileMessage;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.file.FileRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Reads ranges of files of any size, with retries and with a bound on the bytes in flight. Commits
+ * wait behind those bytes on the storage nodes and their links.
+ */
+final class RangeReader {
+  private record Read(FileRange range, BooleanSupplier isCancelled, Consumer<byte[]> onBytes) {}
+
+  private final Environment environment;
+  private final FileReader reader;
+  private final long maxPendingBytes;
+  private final Queue<Read> waitingReads = new ArrayDeque<>();
+  private long pendingBytes;
+
+  /** The last read that starts may exceed {@code maxPendingBytes}. */
+  RangeReader(Environment environment, FileReader reader, long maxPendingBytes) {
+    this.environment = environment;
+    this.reader = reader;
+    this.maxPendingBytes = maxPendingBytes;
+  }
+
+  /**
+   * Calls {@code onBytes} in a later event, unless {@code isCancelled} by then. The array is empty
+   * if no storage node returns the range.
+   */
+  void readRange(FileRange range, BooleanSupplier isCancelled, Consumer<byte[]> onBytes) {
+    waitingReads.add(new Read(range, isCancelled, onBytes));
+    startReads();
+  }
+
+  private void startReads() {
+    while (pendingBytes < maxPendingBytes && !waitingReads.isEmpty()) {
+      Read read = waitingReads.remove();
+      if (!read.isCancelled().getAsBoolean()) {
+        pendingBytes += read.range().sizeBytes();
+        sendRequest(read, new byte[0], /* failureCount= */ 0);
+      }
+    }
+  }
+
+  /** Requests what follows {@code prefix}. A block with a large record takes several requests. */
+  private void sendRequest(Read read, byte[] prefix, int failureCount) {
+    FileRange range = read.range();
+    reader.readRange(
+        range.file(),
+        range.position() + prefix.length,
+        Math.min(range.sizeBytes() - prefix.length, FileMessage.MAX_READ_BYTES),
+        bytes -> handleReply(read, prefix, failureCount, bytes));
+  }
+
+  private void handleReply(Read read, byte[] prefix, int failureCount, byte[] bytes) {
+    if (read.isCancelled().getAsBoolean()) {
+      finishRead(read, bytes);
+    } else if (prefix.length + bytes.length == read.range().sizeBytes()) {
+      finishRead(read, joinBytes(prefix, bytes));
+    } else if (bytes.length > 0) {
+      sendRequest(read, joinBytes(prefix, bytes), /* failureCount= */ 0);
+    } else if (failureCount * Timing.RETRY_INTERVAL_NANOS < Timing.MAX_LAG_NANOS) {
+      environment.schedule(
+          Timing.RETRY_INTERVAL_NANOS, () -> sendRequest(read, prefix, failureCount + 1));
+    } else {
+      finishRead(read, bytes);
+    }
+  }
+
+  private void finishRead(Read read, byte[] bytes) {
+    pendingBytes -= read.range().sizeBytes();
+    if (!read.isCancelled().getAsBoolean()) {
+      read.onBytes().accept(bytes);
+    }
+    startReads();
+  }
+
+  private static byte[] joinBytes(byte[] prefix, byte[] suffix) {
+    return prefix.length == 0
+        ? suffix
+        : ByteBuffer.allocate(prefix.length + suffix.length).put(prefix).put(suffix).array();
+  }
+}
