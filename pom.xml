@@ -310,6 +310,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>0.125C</forkCount>
           <!-- Several forks run at once, and each would grow to a quarter of the memory. -->
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
           <!-- With -am and -Dtest, the upstream modules have no matching test. -->

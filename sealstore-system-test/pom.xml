@@ -51,6 +51,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- PortRanges coordinates the clusters of one JVM. -->
+          <forkCount>1</forkCount>
           <systemPropertyVariables>
             <sealstore.launcher>${maven.multiModuleProjectDirectory}/bin/sealstore</sealstore.launcher>
           </systemPropertyVariables>

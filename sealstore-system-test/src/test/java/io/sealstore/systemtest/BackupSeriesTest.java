@@ -31,9 +31,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
+@Execution(ExecutionMode.CONCURRENT)
 class BackupSeriesTest {
   @TempDir Path directory;
   private final List<Process> processes = new ArrayList<>();
@@ -95,7 +98,7 @@ class BackupSeriesTest {
       restored.runSubcommand("restore", "--from", directory.resolve("first")).assertSuccess();
       report = restored.runSubcommand("backup", "--to", second, "--json").parseJson();
     }
-    convertManifestToVersion2(second);
+    LegacyManifests.convertToVersion2(second);
 
     assertThat(CommandResult.runCommand("verify-backup", "--from", second, "--json").parseJson())
         .isEqualTo(report);
@@ -114,7 +117,7 @@ class BackupSeriesTest {
     source.runSubcommand("restore", "--from", first).assertSuccess();
     BackupManifest expected = waitUntilCovered(putSeat(source, "b", 1));
     stopBackups();
-    convertManifestToVersion2(getGeneration(1));
+    LegacyManifests.convertToVersion2(getGeneration(1));
 
     BackupManifest manifest = new BackupSeries(series).readGenerations().getFirst().manifest();
 
@@ -122,23 +125,6 @@ class BackupSeriesTest {
         .isGreaterThan(emptyPosition)
         .isEqualTo(expected.getFirstPosition());
     assertThat(manifest.firstTimeMillis()).isEqualTo(expected.firstTimeMillis());
-  }
-
-  private static void convertManifestToVersion2(Path backupDirectory) throws IOException {
-    BackupManifest manifest = new BackupDirectory(backupDirectory).readManifest();
-    Files.write(
-        backupDirectory.resolve("manifest"),
-        new Envelope<>(BackupManifest.Version2.class, 2, new DiskOwner("", "backup"))
-            .encode(
-                new BackupManifest.Version2(
-                    manifest.backupId(),
-                    manifest.clusterId(),
-                    manifest.shardCount(),
-                    manifest.checkpoints(),
-                    manifest.checkpointBytes(),
-                    manifest.segments(),
-                    /* firstTimeMillis= */ 1,
-                    manifest.lastTimeMillis())));
   }
 
   @Test

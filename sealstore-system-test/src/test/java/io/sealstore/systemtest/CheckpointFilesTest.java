@@ -20,9 +20,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** After a trim, the stored files are the only copy of the records. Real processes and files. */
+@Execution(ExecutionMode.CONCURRENT)
 class CheckpointFilesTest {
   private static final int COMMIT_COUNT = 60;
 

@@ -39,9 +39,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** A continuous backup across trims, outages and its own crash, and restores to a time. */
+@Execution(ExecutionMode.CONCURRENT)
 class ContinuousBackupTest {
   @TempDir Path directory;
   private Path backup;

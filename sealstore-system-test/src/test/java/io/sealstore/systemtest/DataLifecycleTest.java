@@ -37,6 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -46,6 +48,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Expiry, idempotency keys, counters and range deletes, through Java and HTTP. */
 @ExtendWith(SharedCluster.class)
 @Timeout(120)
+@Execution(ExecutionMode.CONCURRENT)
 class DataLifecycleTest {
   private static final byte[] VALUE = {1};
 

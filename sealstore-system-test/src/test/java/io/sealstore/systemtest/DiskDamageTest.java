@@ -21,9 +21,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** Damage to the only copies of the newest commits, on real processes and files. */
+@Execution(ExecutionMode.CONCURRENT)
 class DiskDamageTest {
   private static final int BLOCK_BYTES = 4096;
 

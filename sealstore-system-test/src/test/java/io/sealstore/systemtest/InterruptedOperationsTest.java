@@ -17,8 +17,11 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Operations that meet a fault, an interruption or a cluster without redundancy. */
+@Execution(ExecutionMode.CONCURRENT)
 class InterruptedOperationsTest {
   @TempDir Path directory;
 

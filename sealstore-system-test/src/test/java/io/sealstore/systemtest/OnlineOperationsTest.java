@@ -28,9 +28,12 @@ import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the procedures of docs/operations.md on real processes while clients commit. */
+@Execution(ExecutionMode.CONCURRENT)
 class OnlineOperationsTest {
   @TempDir Path directory;
 

@@ -23,27 +23,28 @@ final class PortRanges {
   private static final int END_PORT = 32_768;
 
   /** The ranges are adjacent. Random ones would leave a quarter of the ports in gaps. */
-  private static final List<Integer> UNUSED_BASE_PORTS = new ArrayList<>();
+  private static final List<Integer> BASE_PORTS = new ArrayList<>();
 
   static {
     for (int port = FIRST_PORT; port + RANGE_SIZE <= END_PORT; port += RANGE_SIZE) {
-      UNUSED_BASE_PORTS.add(port);
+      BASE_PORTS.add(port);
     }
     // Concurrent runs on one machine then rarely choose the same range.
-    Collections.shuffle(UNUSED_BASE_PORTS);
+    Collections.shuffle(BASE_PORTS);
   }
 
   private PortRanges() {}
 
-  /** Returns the first port of a range that is free and that no other call returns. */
+  /** Returns the first port of a range that is free, the least recently reserved first. */
   static synchronized int reserveRange() throws IOException {
-    while (!UNUSED_BASE_PORTS.isEmpty()) {
-      int basePort = UNUSED_BASE_PORTS.removeLast();
+    for (int attempt = 0; attempt < BASE_PORTS.size(); attempt++) {
+      int basePort = BASE_PORTS.removeLast();
+      BASE_PORTS.addFirst(basePort);
       if (IntStream.range(basePort, basePort + RANGE_SIZE).allMatch(PortRanges::isPortFree)) {
         return basePort;
       }
     }
-    throw new IOException("no range of rangeSize=" + RANGE_SIZE + " ports is left");
+    throw new IOException("no range of rangeSize=" + RANGE_SIZE + " ports is free");
   }
 
   private static boolean isPortFree(int port) {

@@ -20,6 +20,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(
     strings = {"1", "2", "2-released", "2-upgraded-to-3", "3", "3-complete", "3-released", "4"})
+@Execution(ExecutionMode.CONCURRENT)
 class ReleasedFormatTest {
   /**
    * The first sample of version 3 has no fence, no fixed id and one copy per progress file.

@@ -28,8 +28,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A restore that does not hold the cluster's fence changes nothing. */
+@Execution(ExecutionMode.CONCURRENT)
 class RestoreFenceTest {
   @TempDir Path directory;
 
