@@ -5,6 +5,7 @@ import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.Forwarded;
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.runtime.LoadTiming;
@@ -106,6 +107,8 @@ public sealed interface ClientMessage extends Message {
    *     of its own, and the verdict is {@code CANCELLED} if one does not hold
    * @param isBarrierFirst whether the first comparison of the conditions waits for a read barrier
    * @param remainingMillis after which the client no longer waits, and the gateway starts no append
+   * @param firstChangeMinimum 0, or a released position. Then the {@link RetryRead} prefers the
+   *     first snapshot that includes both this position and a write of the record's reads.
    */
   @WireId(5)
   record CommitRequest(
@@ -118,7 +121,8 @@ public sealed interface ClientMessage extends Message {
       Contention contention,
       RetryRead retryRead,
       boolean isBarrierFirst,
-      @Varint long remainingMillis)
+      @Varint long remainingMillis,
+      @Since(value = 5, isIgnorable = true) @Varint long firstChangeMinimum)
       implements ClientMessage {
     public CommitRequest {
       if (!conditions.isEmpty()) {
@@ -147,7 +151,8 @@ public sealed interface ClientMessage extends Message {
           Contention.NONE,
           RetryRead.NONE,
           /* isBarrierFirst= */ false,
-          /* remainingMillis= */ Long.MAX_VALUE);
+          /* remainingMillis= */ Long.MAX_VALUE,
+          /* firstChangeMinimum= */ 0);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.sealstore.protocol.transaction;
 
 /**
- * Whether the gateway answers a conflict with the current values of the keys that the transaction
- * writes, which saves the retry its first round trip.
+ * Whether the gateway answers a conflict with the new values of the keys that the transaction reads
+ * and writes, which saves the retry its first round trip.
  */
 public enum RetryRead {
   NONE,

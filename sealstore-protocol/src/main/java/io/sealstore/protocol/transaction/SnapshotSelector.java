@@ -1,5 +1,6 @@
 package io.sealstore.protocol.transaction;
 
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.codec.Varint;
 
 /**
@@ -14,6 +15,8 @@ import io.sealstore.protocol.codec.Varint;
  *     the gateway's own. With a later time for each read, a call could meet new overdue records
  *     forever.
  * @param reservationId the reservation that the attempt holds, whose pin may cover records
+ * @param changedSince 0, or an earlier snapshot. A read of keys then prefers the lowest snapshot
+ *     that {@link Mode#AT_LEAST} allows and at which one of them has been written since.
  */
 public record SnapshotSelector(
     Mode mode,
@@ -21,7 +24,18 @@ public record SnapshotSelector(
     long preferredPosition,
     long callerPosition,
     @Varint long passedMillis,
-    @Varint long reservationId) {
+    @Varint long reservationId,
+    @Since(value = 5, isIgnorable = true) @Varint long changedSince) {
+  public SnapshotSelector(
+      Mode mode,
+      long position,
+      long preferredPosition,
+      long callerPosition,
+      long passedMillis,
+      long reservationId) {
+    this(mode, position, preferredPosition, callerPosition, passedMillis, reservationId, 0);
+  }
+
   public SnapshotSelector(Mode mode, long position, long preferredPosition, long callerPosition) {
     this(mode, position, preferredPosition, callerPosition, 0, Contention.NO_RESERVATION);
   }
@@ -42,6 +56,13 @@ public record SnapshotSelector(
 
   public static SnapshotSelector ofExact(long snapshot) {
     return new SnapshotSelector(Mode.EXACT, snapshot, 0);
+  }
+
+  /** Selects the first write after {@code snapshot}, but no snapshot below {@code position}. */
+  public static SnapshotSelector ofFirstChange(
+      long snapshot, long position, long preferredPosition) {
+    return new SnapshotSelector(
+        Mode.AT_LEAST, position, preferredPosition, 0, 0, Contention.NO_RESERVATION, snapshot);
   }
 
   public SnapshotSelector toExact(long snapshot) {

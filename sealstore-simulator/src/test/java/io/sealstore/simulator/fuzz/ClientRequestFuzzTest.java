@@ -124,7 +124,8 @@ class ClientRequestFuzzTest {
                         new Contention(Contention.NO_RESERVATION, /* isLastAttempt= */ false),
                         RetryRead.NONE,
                         /* isBarrierFirst= */ false,
-                        /* remainingMillis= */ Long.MAX_VALUE));
+                        /* remainingMillis= */ Long.MAX_VALUE,
+                        /* firstChangeMinimum= */ 0));
         cluster.runFor(Duration.ofMillis(50));
       }
       assertThat(cluster.getNodes(Role.GATEWAY))
@@ -200,7 +201,8 @@ class ClientRequestFuzzTest {
         request.contention(),
         request.retryRead(),
         request.isBarrierFirst(),
-        request.remainingMillis());
+        request.remainingMillis(),
+        request.firstChangeMinimum());
   }
 
   /** The oracles identify requests and transactions by their ids, so those stay unique. */

@@ -25,7 +25,9 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TableRow;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.CorruptRecordException;
@@ -57,6 +59,9 @@ final class ReadExecutor {
 
   /** A message, with the search for the start of its range. */
   private static final int REQUEST_STEP_COUNT = 32;
+
+  /** The most versions of one key that the search for its first change visits. */
+  private static final int MAX_CHANGE_COUNT = 64;
 
   private static final int MAX_TABLE_VISIT_COUNT = PAGE_STEP_COUNT / (1 + ROW_STEP_COUNT);
 
@@ -132,8 +137,26 @@ final class ReadExecutor {
   private @Nullable ClientMessage runCheapRequest(
       RecordStore store, ReadQuery query, long snapshot) {
     return query.request() instanceof ReadRequest read
-        ? tryCheapRead(store, read, snapshot)
+        ? tryCheapRead(store, read, selectFirstChange(store, read, snapshot))
         : compareConditions(store, query, snapshot, CHEAP_STEP_COUNT);
+  }
+
+  /**
+   * Returns the snapshot that {@link SnapshotSelector#changedSince} prefers, or else {@code
+   * snapshot}.
+   */
+  private static long selectFirstChange(RecordStore store, ReadRequest read, long snapshot) {
+    SnapshotSelector selector = read.selector();
+    long changedSince = selector.changedSince();
+    if (changedSince <= 0 || changedSince >= snapshot || changedSince < store.getHorizon()) {
+      return snapshot;
+    }
+    SnapshotView view = store.openView(changedSince, Validity.NO_PIN);
+    long position = snapshot;
+    for (Key key : read.keys()) {
+      position = Math.min(position, view.findNextWritePosition(key, MAX_CHANGE_COUNT));
+    }
+    return Position.getSnapshotAt(Position.getOffset(Math.max(position, selector.position())));
   }
 
   private @Nullable ClientMessage runPage(

@@ -74,6 +74,19 @@ public final class SnapshotView {
     return valueSize;
   }
 
+  /**
+   * Returns the position of the first write of {@code key} after this view's snapshot, or {@link
+   * Long#MAX_VALUE} if there are none or over {@code maxWriteCount}.
+   */
+  public long findNextWritePosition(Key key, int maxWriteCount) {
+    store.prepareRead(snapshot);
+    KeySlice slice = store.wrapReadKey(key);
+    long record = findRecord(slice);
+    return record == NULL
+        ? Long.MAX_VALUE
+        : undoLog.findFirstWritePosition(record, slice, snapshot, maxWriteCount);
+  }
+
   /** Adds {@link VersionedValue#OMITTED} to {@code values}. */
   public static void encodeOmittedValue(EncodedListBuilder values) {
     encodeEmptyValue(VersionedValue.OMITTED.version(), NO_EXPIRY, values);

@@ -123,9 +123,9 @@ final class UndoLog {
     return segmentCount > 0 && segments[oldestIndex].lastPosition <= snapshot;
   }
 
-  /** Returns the version that {@code tombstone}, which is above the horizon, has replaced. */
-  long getPredecessor(long tombstone) {
-    return getAddress(Records.getUndoReference(tombstone));
+  /** Returns the version that {@code write}, which is above the horizon, has replaced. */
+  long getPredecessor(long write) {
+    return getAddress(Records.getUndoReference(write));
   }
 
   /**
@@ -149,6 +149,28 @@ final class UndoLog {
       cost.addSteps(1);
     }
     return version;
+  }
+
+  /**
+   * Returns the position of the first write of {@code record} after {@code snapshot}, or {@link
+   * Long#MAX_VALUE} if there are none or over {@code maxCount}.
+   */
+  long findFirstWritePosition(long record, KeySlice key, long snapshot, int maxCount) {
+    long position = Long.MAX_VALUE;
+    long version = record;
+    for (int count = 0; count <= maxCount; count++) {
+      RecordChecksums.verifyHeader(version, key);
+      cost.addSteps(1);
+      if (Records.getVersion(version) <= snapshot) {
+        return position;
+      }
+      position = Records.getVersion(version);
+      if (Records.getUndoReference(version) == Records.NO_UNDO) {
+        return position;
+      }
+      version = getPredecessor(version);
+    }
+    return Long.MAX_VALUE;
   }
 
   /**

@@ -318,7 +318,8 @@ class GatewayTest {
             Contention.NONE,
             RetryRead.NONE,
             /* isBarrierFirst= */ false,
-            /* remainingMillis= */ 50));
+            /* remainingMillis= */ 50,
+            /* firstChangeMinimum= */ 0));
     sendGrant(OFFSET);
     runMillis(50);
 

@@ -78,6 +78,7 @@ final class Commit extends Request {
   private boolean isBarrierFirst;
   private int reservedResendCount;
   private RetryRead retryRead = RetryRead.NONE;
+  private long firstChangeMinimum;
   private @Nullable TransactionRecord record;
 
   /** The first record's {@code SNAPSHOT_TOO_OLD}, while its reads are being validated. */
@@ -112,6 +113,11 @@ final class Commit extends Request {
   /** Keeps the record out of every log but {@code readLogId}, in which its conditions were read. */
   void requireLog(long readLogId) {
     logId = readLogId;
+  }
+
+  /** See {@link CommitRequest#firstChangeMinimum}. */
+  void preferFirstChange() {
+    firstChangeMinimum = session.getKnownPosition();
   }
 
   /** Commits without reads, if {@code conditions} hold. */
@@ -208,7 +214,8 @@ final class Commit extends Request {
         contention,
         retryRead,
         isBarrierFirst,
-        NANOSECONDS.toMillis(getDeadlineNanos() - session.dispatcher.getRecentNanos()) + 1);
+        NANOSECONDS.toMillis(getDeadlineNanos() - session.dispatcher.getRecentNanos()) + 1,
+        firstChangeMinimum);
   }
 
   @Override

@@ -163,9 +163,16 @@ final class Contender {
     }
   }
 
-  /** The last attempt that the options permit queues too. */
+  /**
+   * The last attempt that the options permit queues too. At the first conflict only the attempt's
+   * own time counts, or every transaction that an overload or a failover has delayed would reserve
+   * its keys.
+   */
   private boolean isStarving() {
-    long elapsedNanos = session.environment.getNanoTime() - contentionStartNanos;
+    long elapsedNanos =
+        conflictCount == 1
+            ? lostAttemptNanos
+            : session.environment.getNanoTime() - contentionStartNanos;
     return conflictCount >= options.maxAttemptCount() - 1
         || Starvation.isStarving(
             lossCount, lostAttemptNanos, elapsedNanos, options.timeout().toNanos());

@@ -20,8 +20,6 @@ final class LastCommit {
   static final int MAX_KEY_COUNT = 64;
   private static final int MAX_BYTES = 8 << 10;
 
-  private static final int MAX_SKIP_COUNT = 1024;
-
   private final RecentWrites recentWrites;
   private long writesNumber;
 
@@ -37,10 +35,7 @@ final class LastCommit {
 
   private long minTimeToLiveMillis;
 
-  /** A miss wastes an attempt, so matches are skipped for a while that doubles with each miss. */
-  private int skipCountAfterMiss;
-
-  private int remainingSkipCount;
+  private final SpeculationBackoff backoff = new SpeculationBackoff();
 
   LastCommit(RecentWrites recentWrites) {
     this.recentWrites = recentWrites;
@@ -107,8 +102,8 @@ final class LastCommit {
       }
       values.add(value);
     }
-    if (remainingSkipCount > 0) {
-      remainingSkipCount--;
+    if (backoff.isSkipping()) {
+      backoff.countSkip();
       return null;
     }
     return values;
@@ -116,9 +111,7 @@ final class LastCommit {
 
   /** Notes whether the values that {@link #findValues} returned were still current. */
   void recordResult(boolean isHit) {
-    skipCountAfterMiss =
-        isHit ? skipCountAfterMiss / 2 : Math.min(2 * skipCountAfterMiss + 1, MAX_SKIP_COUNT);
-    remainingSkipCount = isHit ? remainingSkipCount : skipCountAfterMiss;
+    backoff.recordResult(isHit);
   }
 
   private @Nullable VersionedValue toValue(Mutation write) {

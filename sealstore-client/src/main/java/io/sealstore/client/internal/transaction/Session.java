@@ -33,6 +33,9 @@ abstract class Session extends Requester {
   final TransactionCounters counters;
   final LastCommit lastCommit;
 
+  /** Of the retries at the first change of their reads, which help only if they write nothing. */
+  final SpeculationBackoff firstChangeBackoff = new SpeculationBackoff();
+
   /** Identifies this client in the {@link #histories}, which must not retain it. */
   final long sessionId;
 

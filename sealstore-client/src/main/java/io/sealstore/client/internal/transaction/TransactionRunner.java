@@ -55,6 +55,11 @@ final class TransactionRunner<T extends @Nullable Object>
   private final @Nullable KeyedCall<T> keyedCall;
   private @Nullable CommitReply conflictReply;
 
+  private boolean hasRequestedFirstChange;
+
+  /** Whether the attempt runs at the first change of its reads, and another has followed. */
+  private boolean isAttemptSuperseded;
+
   TransactionRunner(
       Session session,
       TransactionOptions options,
@@ -227,9 +232,11 @@ final class TransactionRunner<T extends @Nullable Object>
     NotAppliedException readFailure = attempt.getFailure();
     boolean isCommit =
         run.getError() == null && run.getKeyOutcome() == null && !attempt.writes.isEmpty();
+    if (isAttemptSuperseded) {
+      session.firstChangeBackoff.recordResult(/* isHit= */ !isCommit);
+    }
     if (readFailure != null) {
       handleFailure(readFailure);
-
     } else if (isCommit) {
       commitAttempt();
     } else {
@@ -298,6 +305,10 @@ final class TransactionRunner<T extends @Nullable Object>
     if (keyedCall != null && passedMillis != 0) {
       keyedCall.recordStart(new RecentPosition.PassedTime(passedMillis, attempt.getSnapshot()));
     }
+    hasRequestedFirstChange = prefersFirstChange();
+    if (hasRequestedFirstChange) {
+      commit.preferFirstChange();
+    }
     commit.commitWithReads(
         attempt.getLogId(),
         snapshot,
@@ -315,6 +326,15 @@ final class TransactionRunner<T extends @Nullable Object>
       return RetryRead.NONE;
     }
     return snapshotPolicy.isFreshEnough() ? RetryRead.AT_LEAST : RetryRead.FRESH;
+  }
+
+  /**
+   * A retry that sees the write that it has lost to often writes nothing, and is then done. On the
+   * newest values, a slow one would compete again whenever that write has been undone meanwhile.
+   */
+  private boolean prefersFirstChange() {
+    return options.maxAttemptCount() == Integer.MAX_VALUE
+        && !session.firstChangeBackoff.isSkipping();
   }
 
   private void retryAfterAbort(Outcome outcome, boolean isCommitConflict) {
@@ -463,8 +483,14 @@ final class TransactionRunner<T extends @Nullable Object>
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
     run = new FunctionRun<>(attempt, keyedCall, this, result);
+    isAttemptSuperseded = false;
     if (conflictReply != null) {
       attempt.acceptPrefetchedValues(failedAttempt.writes, conflictReply);
+      if (hasRequestedFirstChange) {
+        isAttemptSuperseded = conflictReply.snapshot() < conflictReply.outcome().position();
+      } else {
+        session.firstChangeBackoff.countSkip();
+      }
     }
     conflictReply = null;
     startAttempt();

@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
@@ -10,7 +8,6 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
-import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.gateway.admission.AdmissionControl;
 import io.sealstore.transaction.gateway.admission.ClientCall;
@@ -18,8 +15,6 @@ import io.sealstore.transaction.gateway.admission.ClientCall.Kind;
 import io.sealstore.transaction.gateway.admission.ClientSession;
 import io.sealstore.transaction.gateway.read.ReadContext;
 import io.sealstore.transaction.gateway.read.ReadRouter;
-import java.util.EnumMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the requests that write, and starts the first step of each. */
@@ -32,7 +27,6 @@ public final class CommitService {
   private final OwnRecords ownRecords;
   private final Purger purger;
   private final ConditionChecker conditionChecker;
-  private final Map<RetryRead, CommitReplier> repliers = new EnumMap<>(RetryRead.class);
 
   public CommitService(
       NodeContext context,
@@ -50,9 +44,6 @@ public final class CommitService {
     this.purger = new Purger(environment, admission, diskPressure, router, ownRecords);
     this.conditionChecker =
         new ConditionChecker(environment, router, reads.barrier(), batcher, purger);
-    for (RetryRead retryRead : RetryRead.values()) {
-      repliers.put(retryRead, new CommitReplier(router, retryRead));
-    }
     var pins = new PinWriter(environment, reads.readers(), reads.clock(), ownRecords);
     batcher.setVerdictListener(pins::endUnusedPin);
     new ReservationRelay(context, admission, pins).addHandlers();
@@ -128,7 +119,7 @@ public final class CommitService {
             request.isResubmission(),
             request.priority(),
             request.contention()),
-        requireNonNull(repliers.get(request.retryRead())));
+        new CommitReplier(router, request));
   }
 
   /** Returns null if the disks, the readers and the queue have space for {@code request}. */
