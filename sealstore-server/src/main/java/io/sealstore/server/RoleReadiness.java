@@ -33,8 +33,11 @@ final class RoleReadiness {
     if (node.hasRole(Role.READER)) {
       metrics.setReadinessGauge(
           "reader",
-          "The reader has restored its shard and answers reads",
-          () -> health.isReaderServing && health.missedWatermark <= health.appliedOffset + 1);
+          "The reader has loaded its shard and answers reads",
+          () ->
+              health.isReaderServing
+                  && health.checkpointBytes > 0
+                  && health.missedWatermark <= health.appliedOffset + 1);
     }
   }
 

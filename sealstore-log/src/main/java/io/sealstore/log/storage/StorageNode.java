@@ -6,6 +6,8 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.MonitoredDisk;
 import io.sealstore.log.storage.file.LocalFiles;
 import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.protocol.message.FileMessage.FileData;
+import io.sealstore.protocol.message.FileMessage.ReadFile;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
@@ -32,6 +34,17 @@ public final class StorageNode {
       Predicate<byte[]> isDecodable) {
     var disk = new MonitoredDisk(context.environment(), unmonitoredDisk);
     var publisher = new EntryPublisher(context.environment(), settings);
+    // A reader would wait for the timeout of an unanswered read, because slow disks need a long
+    // one.
+    context
+        .environment()
+        .addMessageHandler(
+            ReadFile.class,
+            (sender, read) -> {
+              if (!context.health().isStorageReady) {
+                sender.send(new FileData(read.requestId(), new byte[0]));
+              }
+            });
     LocalLog.open(
         context,
         disk,

@@ -7,7 +7,8 @@ import io.sealstore.protocol.BucketRange;
  *
  * @param appliedOffset the last applied offset
  * @param logTimeMillis the log time at that offset
- * @param checkpointBytes the expected size of its shard's next checkpoint
+ * @param checkpointBytes the expected size of its shard's next checkpoint, or 0 until it has loaded
+ *     its records
  * @param slowdownPercent how far its checkpoints are behind the space of the disks, from 0 to 100
  * @param isReaderServing whether it answers reads
  * @param isMemoryFull whether its records exceed its memory limit
@@ -25,6 +26,11 @@ public record ReaderHealth(
     BucketRange readerBuckets) {
   static final ReaderHealth UNKNOWN =
       new ReaderHealth(0, 0, 0, 0, false, false, false, BucketRange.NONE);
+
+  /** Returns whether it can carry its shard alone. One that still loads serves reads slowly. */
+  public boolean isLoaded() {
+    return isReaderServing && checkpointBytes > 0;
+  }
 
   ReaderHealth withServing(boolean isNowServing) {
     return new ReaderHealth(

@@ -85,7 +85,7 @@ final class Redundancy {
       if (!nodeStatus.get().isReachable()) {
         return Optional.of("node=" + node.id() + " accepts no connections at its address");
       }
-      if (node.hasRole(Role.READER) && !health.reader().isReaderServing()) {
+      if (node.hasRole(Role.READER) && !health.reader().isLoaded()) {
         return Optional.of(
             "reader="
                 + node.id()

@@ -82,10 +82,14 @@ public final class WarmUp {
   private void scheduleTick(Environment environment) {
     if (isPending) {
       Duration startCpuTime = getThreadCpuTime();
+      long startSentBytes = getSentBytes(environment);
       environment.schedule(
           WarmUpPolicy.TICK.toNanos(),
           () -> {
-            policy.recordTick(getThreadCpuTime().minus(startCpuTime), areRolesReady(environment));
+            policy.recordTick(
+                getThreadCpuTime().minus(startCpuTime),
+                getSentBytes(environment) - startSentBytes,
+                areRolesReady(environment));
             scheduleTick(environment);
           });
     }
@@ -144,6 +148,13 @@ public final class WarmUp {
     return environment.getMetrics().collectSamples().stream()
         .filter(Metrics.Sample::isUnmetCondition)
         .allMatch(sample -> sample.name().startsWith(READINESS_NAME));
+  }
+
+  private static long getSentBytes(Environment environment) {
+    return environment.getMetrics().collectSamples().stream()
+        .filter(sample -> sample.name().equals("transport_sent_bytes_total"))
+        .mapToLong(Metrics.Sample::value)
+        .sum();
   }
 
   private static long getCompilationMillis() {

@@ -108,6 +108,7 @@ class RedundancyTest {
   private static NodeStatus createNodeStatus(String nodeId, boolean isLagging) {
     var health = new NodeHealth();
     health.isReaderServing = true;
+    health.checkpointBytes = 1;
     health.isLayoutDiskFull = nodeId.equals("d");
     health.storedEpoch = EPOCH;
     health.repairedEpoch = isLagging ? 0 : EPOCH;

@@ -11,6 +11,7 @@ class WarmUpPolicyTest {
   private static final double BUSY = 0.25;
 
   private final WarmUpPolicy policy = new WarmUpPolicy();
+  private long sentBytesPerTick = 100_000;
 
   @Test
   void waitsUntilRolesAreReady() {
@@ -46,6 +47,14 @@ class WarmUpPolicyTest {
   }
 
   @Test
+  void yieldsToRestoresThatHardlyOccupyLoop() {
+    sentBytesPerTick = 10_000_000;
+    recordSeconds(5, IDLE, /* areRolesReady= */ true);
+
+    assertThat(policy.isWarmUpAllowed()).isFalse();
+  }
+
+  @Test
   void delaysReadinessByLessThanOneMinute() {
     recordSeconds(40, BUSY, /* areRolesReady= */ false);
     recordSeconds(10, IDLE, /* areRolesReady= */ true);
@@ -66,7 +75,7 @@ class WarmUpPolicyTest {
   private void recordSeconds(int seconds, double cpuShare, boolean areRolesReady) {
     Duration cpuTime = Duration.ofNanos((long) (cpuShare * WarmUpPolicy.TICK.toNanos()));
     for (long tick = Duration.ofSeconds(seconds).dividedBy(WarmUpPolicy.TICK); tick > 0; tick--) {
-      policy.recordTick(cpuTime, areRolesReady);
+      policy.recordTick(cpuTime, sentBytesPerTick, areRolesReady);
     }
   }
 }

@@ -1,8 +1,13 @@
 package io.sealstore.transaction.file;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.sealstore.protocol.codec.MalformedDataException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Converts between the blocks of a file and their Zstandard frames. */
 final class BlockCompression {
@@ -12,6 +17,11 @@ final class BlockCompression {
   /** Far above a block with the largest record, so that a damaged size cannot exhaust the heap. */
   private static final int MAX_PLAIN_BYTES = 64 << 20;
 
+  // Creating a context queries the processor, which traps in a virtual machine and takes longer
+  // than a block. The pools grow only to the number of threads that use them at once.
+  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
   private BlockCompression() {}
 
   /** Replaces the contents of {@code frame}. */
@@ -19,10 +29,14 @@ final class BlockCompression {
     int maxBytes = (int) Zstd.compressBound(sizeBytes);
     frame.size = 0;
     byte[] target = frame.reserveBytes(maxBytes);
-    frame.size =
-        (int)
-            Zstd.compressByteArray(
-                target, 0, maxBytes, bytes, offset, sizeBytes, LEVEL, /* checksumFlag= */ true);
+    ZstdCompressCtx compressor =
+        Objects.requireNonNullElseGet(
+            COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true));
+    try {
+      frame.size = compressor.compressByteArray(target, 0, maxBytes, bytes, offset, sizeBytes);
+    } finally {
+      COMPRESSORS.add(compressor);
+    }
   }
 
   /**
@@ -31,6 +45,8 @@ final class BlockCompression {
    * @throws MalformedDataException if the frame is invalid or fails its checksum
    */
   static void decompressFrame(byte[] bytes, int offset, int sizeBytes, ByteArray block) {
+    ZstdDecompressCtx decompressor =
+        Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
       long plainBytes = Zstd.getFrameContentSize(bytes, offset, sizeBytes);
       if (plainBytes <= 0 || plainBytes > MAX_PLAIN_BYTES) {
@@ -40,9 +56,11 @@ final class BlockCompression {
       block.size = 0;
       byte[] target = block.reserveBytes((int) plainBytes);
       block.size =
-          (int) Zstd.decompressByteArray(target, 0, (int) plainBytes, bytes, offset, sizeBytes);
+          decompressor.decompressByteArray(target, 0, (int) plainBytes, bytes, offset, sizeBytes);
     } catch (ZstdException e) {
       throw new MalformedDataException("a block is no Zstandard frame: " + e, e);
+    } finally {
+      DECOMPRESSORS.add(decompressor);
     }
   }
 }

@@ -3,9 +3,7 @@ package io.sealstore.transaction.store;
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Bytes;
-import io.sealstore.protocol.log.Entries;
 import io.sealstore.transaction.format.MutationSink;
-import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,21 +11,28 @@ import org.jspecify.annotations.Nullable;
  * The mutations of partitions that are not loaded, outside the heap and in log order per bucket.
  *
  * <pre>
- * block = i64 position, i64 expiryMillis, i32 valueSize, i32 keySize, i32 checksum, key, value
+ * block = i64 position, i64 expiryMillis, i32 valueSize, i32 keySize, key, value, i32 checksum
  * </pre>
  */
 final class DeferredWrites implements AutoCloseable {
   private static final int EXPIRY_MILLIS = 8;
   private static final int VALUE_SIZE = 16;
   private static final int KEY_SIZE = 20;
-  private static final int CHECKSUM = 24;
-  private static final int KEY = 28;
+  private static final int KEY = 24;
+
+  /** Mutations enter and leave the lists in groups, so that their cache misses overlap. */
+  private static final int GROUP_SIZE = 64;
 
   private final PagePool pool;
   private final SlabAllocator allocator;
 
   /** Per bucket, the partition hash and the block of each mutation. */
-  private final @Nullable LongList[] listsByBucket = new LongList[BucketRange.BUCKET_COUNT];
+  private final @Nullable LongList[] bucketLists = new LongList[BucketRange.BUCKET_COUNT];
+
+  /** The same pairs for the newest mutations, which {@link #findList} moves to the lists. */
+  private final LongList newWrites = new LongList();
+
+  private byte[] buffer = {};
 
   DeferredWrites(StoreSettings settings) {
     this.pool = new PagePool(settings);
@@ -40,50 +45,53 @@ final class DeferredWrites implements AutoCloseable {
 
   /** The other parameters are those of {@link MutationSink#applyMutation}. */
   void addWrite(long position, KeySlice key, int valueOffset, int valueSize, long expiryMillis) {
-    ByteBuffer write =
-        Entries.wrap(new byte[KEY + key.getSize() + Math.max(0, valueSize)])
-            .putLong(position)
-            .putLong(expiryMillis)
-            .putInt(valueSize)
-            .putInt(key.getSize())
-            .putInt(0)
-            .put(key.bytes, key.prefixOffset, key.prefixSize)
-            .put(key.bytes, key.sortKeyOffset, key.sortKeySize);
+    int sizeBytes = computeSizeBytes(key.getSize(), valueSize);
+    if (buffer.length < sizeBytes) {
+      buffer = new byte[sizeBytes];
+    }
+    Bytes.putLong(buffer, 0, position);
+    Bytes.putLong(buffer, EXPIRY_MILLIS, expiryMillis);
+    Bytes.putInt(buffer, VALUE_SIZE, valueSize);
+    Bytes.putInt(buffer, KEY_SIZE, key.getSize());
+    System.arraycopy(key.bytes, key.prefixOffset, buffer, KEY, key.prefixSize);
+    System.arraycopy(key.bytes, key.sortKeyOffset, buffer, KEY + key.prefixSize, key.sortKeySize);
     if (valueSize > 0) {
-      write.put(key.bytes, valueOffset, valueSize);
+      System.arraycopy(key.bytes, valueOffset, buffer, KEY + key.getSize(), valueSize);
     }
-    write.putInt(CHECKSUM, computeChecksum(write.array()));
-    long block = allocator.allocateBlock(write.capacity());
-    NativeMemory.copyFromArray(write.array(), 0, block, write.capacity());
-    int bucket = BucketRange.getBucket(key.partitionHash);
-    LongList list = listsByBucket[bucket];
-    if (list == null) {
-      list = new LongList();
-      listsByBucket[bucket] = list;
+    Bytes.putInt(buffer, sizeBytes - Integer.BYTES, computeChecksum(buffer, 0, sizeBytes));
+    long block = allocator.allocateBlock(sizeBytes);
+    NativeMemory.copyFromArray(buffer, 0, block, sizeBytes);
+    newWrites.add(key.partitionHash);
+    newWrites.add(block);
+    if (newWrites.size == 2 * GROUP_SIZE) {
+      distributeNewWrites();
     }
-    list.add(key.partitionHash);
-    list.add(block);
   }
 
   /**
    * Passes the mutations of {@code bucket} whose partition hash passes {@code filter}, in order.
    */
   void removeWrites(int bucket, LongPredicate filter, MutationSink sink) {
-    LongList list = listsByBucket[bucket];
+    LongList list = findList(bucket);
     if (list == null) {
       return;
     }
+    var group = new LongList();
     int keptSize = 0;
     for (int index = 0; index < list.size; index += 2) {
-      if (filter.test(list.values[index])) {
-        removeWrite(list.values[index + 1], sink);
-      } else {
+      if (!filter.test(list.values[index])) {
         list.values[keptSize++] = list.values[index];
         list.values[keptSize++] = list.values[index + 1];
+        continue;
+      }
+      group.add(list.values[index + 1]);
+      if (group.size == GROUP_SIZE) {
+        removeGroup(group, sink);
       }
     }
+    removeGroup(group, sink);
     list.size = keptSize;
-    listsByBucket[bucket] = keptSize == 0 ? null : list;
+    bucketLists[bucket] = keptSize == 0 ? null : list;
   }
 
   @Override
@@ -91,30 +99,74 @@ final class DeferredWrites implements AutoCloseable {
     pool.close();
   }
 
-  private void removeWrite(long block, MutationSink sink) {
-    int valueSize = NativeMemory.getInt(block + VALUE_SIZE);
-    int keySize = NativeMemory.getInt(block + KEY_SIZE);
-    byte[] write = new byte[KEY + keySize + Math.max(0, valueSize)];
-    NativeMemory.copyToArray(block, write, 0, write.length);
-    allocator.freeBlock(block, write.length);
-    int checksum = Bytes.getInt(write, CHECKSUM);
-    Bytes.putInt(write, CHECKSUM, 0);
-    if (checksum != computeChecksum(write)) {
-      throw new CorruptRecordException("a deferred write");
-    }
-    int prefixSize = Key.readPrefixSize(write, KEY);
-    sink.applyMutation(
-        Bytes.getLong(write, 0),
-        write,
-        KEY,
-        KEY + prefixSize,
-        keySize - prefixSize,
-        KEY + keySize,
-        valueSize,
-        Bytes.getLong(write, EXPIRY_MILLIS));
+  private @Nullable LongList findList(int bucket) {
+    distributeNewWrites();
+    return bucketLists[bucket];
   }
 
-  private static int computeChecksum(byte[] write) {
-    return (int) RecordChecksums.hashValue(write, 0, write.length);
+  private void distributeNewWrites() {
+    for (int index = 0; index < newWrites.size; index += 2) {
+      int bucket = BucketRange.getBucket(newWrites.values[index]);
+      LongList list = bucketLists[bucket];
+      if (list == null) {
+        list = new LongList();
+        bucketLists[bucket] = list;
+      }
+      list.add(newWrites.values[index]);
+      list.add(newWrites.values[index + 1]);
+    }
+    newWrites.size = 0;
+  }
+
+  /** Empties {@code blocks}. The sink may keep the array of their mutations. */
+  private void removeGroup(LongList blocks, MutationSink sink) {
+    blocks.prefetchBlocks();
+    int totalBytes = 0;
+    for (int index = 0; index < blocks.size; index++) {
+      totalBytes += readSizeBytes(blocks.values[index]);
+    }
+    byte[] writes = new byte[totalBytes];
+    int offset = 0;
+    for (int index = 0; index < blocks.size; index++) {
+      long block = blocks.values[index];
+      int sizeBytes = readSizeBytes(block);
+      NativeMemory.copyToArray(block, writes, offset, sizeBytes);
+      if (Bytes.getInt(writes, offset + sizeBytes - Integer.BYTES)
+          != computeChecksum(writes, offset, sizeBytes)) {
+        throw new CorruptRecordException("a deferred write");
+      }
+      allocator.freeBlock(block, sizeBytes);
+      emitWrite(writes, offset, sink);
+      offset += sizeBytes;
+    }
+    blocks.size = 0;
+  }
+
+  private static void emitWrite(byte[] writes, int offset, MutationSink sink) {
+    int keyOffset = offset + KEY;
+    int keySize = Bytes.getInt(writes, offset + KEY_SIZE);
+    int prefixSize = Key.readPrefixSize(writes, keyOffset);
+    sink.applyMutation(
+        Bytes.getLong(writes, offset),
+        writes,
+        keyOffset,
+        keyOffset + prefixSize,
+        keySize - prefixSize,
+        keyOffset + keySize,
+        Bytes.getInt(writes, offset + VALUE_SIZE),
+        Bytes.getLong(writes, offset + EXPIRY_MILLIS));
+  }
+
+  private static int readSizeBytes(long block) {
+    return computeSizeBytes(
+        NativeMemory.getInt(block + KEY_SIZE), NativeMemory.getInt(block + VALUE_SIZE));
+  }
+
+  private static int computeSizeBytes(int keySize, int valueSize) {
+    return KEY + keySize + Math.max(0, valueSize) + Integer.BYTES;
+  }
+
+  private static int computeChecksum(byte[] writes, int offset, int sizeBytes) {
+    return (int) RecordChecksums.hashValue(writes, offset, sizeBytes - Integer.BYTES);
   }
 }
