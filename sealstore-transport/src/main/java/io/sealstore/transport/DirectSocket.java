@@ -33,6 +33,9 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
     void readFrames(ByteBuf input);
 
     void handleFailure(Throwable cause);
+
+    /** Called after each change of {@link #getUnsentBytes}. */
+    default void recordUnsentBytes(long sizeBytes) {}
   }
 
   /** The memory of a queued buffer apart from its content. */
@@ -51,7 +54,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
 
   private final Queue<ByteBuf> queuedFrames = new ArrayDeque<>(0);
   private long queuedFrameBytes;
-  private volatile long unsentBytes;
+  private long unsentBytes;
 
   /** {@code channel} has finished both handshakes and has no unsent output. */
   DirectSocket(Channel channel, Listener listener) {
@@ -112,7 +115,6 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
     }
   }
 
-  /** Any thread may call this. */
   @Override
   public long getUnsentBytes() {
     return unsentBytes;
@@ -199,6 +201,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
     long sizeBytes = queuedFrameBytes + (blockedOutput == null ? 0 : blockedOutput.capacity());
     if (sizeBytes != unsentBytes) {
       unsentBytes = sizeBytes;
+      listener.recordUnsentBytes(sizeBytes);
     }
   }
 

@@ -3,30 +3,43 @@ package io.sealstore.transport;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Semaphore;
 
-/**
- * A further event loop of a host, and the queues to and from it.
- *
- * @param inputBudget the bytes that the thread may still pass to the host. It waits for them,
- *     because a limit for each socket would be multiplied by thousands of clients. The host never
- *     waits for the thread.
- */
-record IoThread(
-    EventLoop eventLoop, TaskHandoff ioExecutor, TaskHandoff hostExecutor, Semaphore inputBudget) {
+/** A further event loop of a host, and the queues to and from it. */
+final class IoThread {
+  /**
+   * The thread waits while the host has this much of its input left, because a limit for each
+   * socket would be multiplied by thousands of clients. The host never waits for the thread.
+   */
   static final int MAX_UNDELIVERED_BYTES = 32 << 20;
 
+  /** Input is accounted in units of at least this size, so the threads rarely share a counter. */
+  static final int ACCOUNTING_UNIT_BYTES = 64 << 10;
+
+  final EventLoop eventLoop;
+  final TaskHandoff ioExecutor;
+  final TaskHandoff hostExecutor;
+
+  private final Semaphore inputBudget = new Semaphore(MAX_UNDELIVERED_BYTES);
+  private int unaccountedBytes;
+
   IoThread(EventLoop eventLoop, EventLoop hostLoop) {
-    this(
-        eventLoop,
-        new TaskHandoff(hostLoop, eventLoop),
-        new TaskHandoff(eventLoop, hostLoop),
-        new Semaphore(MAX_UNDELIVERED_BYTES));
+    this.eventLoop = eventLoop;
+    this.ioExecutor = new TaskHandoff(hostLoop, eventLoop);
+    this.hostExecutor = new TaskHandoff(eventLoop, hostLoop);
   }
 
-  /** Called on this thread. The host frees only what has been published to it. */
-  void reserveInput(int sizeBytes) {
-    if (!inputBudget.tryAcquire(sizeBytes)) {
-      hostExecutor.publishTasks();
-      inputBudget.acquireUninterruptibly(sizeBytes);
+  /** Called on this thread, after it has passed {@code sizeBytes} of input to the host. */
+  void recordInput(int sizeBytes) {
+    unaccountedBytes += sizeBytes;
+    if (unaccountedBytes < ACCOUNTING_UNIT_BYTES) {
+      return;
     }
+    int unitBytes = unaccountedBytes;
+    unaccountedBytes = 0;
+    if (!inputBudget.tryAcquire(unitBytes)) {
+      // The host frees only what has been published to it.
+      hostExecutor.publishTasks();
+      inputBudget.acquireUninterruptibly(unitBytes);
+    }
+    hostExecutor.execute(() -> inputBudget.release(unitBytes));
   }
 }

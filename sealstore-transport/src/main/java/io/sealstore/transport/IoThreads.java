@@ -44,7 +44,7 @@ final class IoThreads {
   /** Hands over the output of a batch. */
   void publishTasks() {
     for (int index = 0; index < threads.size(); index++) {
-      threads.get(index).ioExecutor().publishTasks();
+      threads.get(index).ioExecutor.publishTasks();
     }
   }
 
@@ -53,7 +53,7 @@ final class IoThreads {
     Runnable chain = task;
     for (IoThread thread : threads) {
       Runnable next = chain;
-      chain = () -> thread.ioExecutor().execute(() -> thread.hostExecutor().execute(next));
+      chain = () -> thread.ioExecutor.execute(() -> thread.hostExecutor.execute(next));
     }
     chain.run();
   }

@@ -63,6 +63,11 @@ final class LoopBuffers {
     return buffer != null ? buffer : Sockets.ALLOCATOR.directBuffer(MIN_BUFFER_BYTES << sizeClass);
   }
 
+  /** As {@link #allocateBuffer}, with the content {@code bytes}. */
+  ByteBuf copyArray(byte[] bytes) {
+    return allocateBuffer(bytes.length).writeBytes(bytes);
+  }
+
   void recycleBuffer(ByteBuf buffer) {
     int sizeClass = getSizeClass(buffer.capacity());
     if (sizeClass < SIZE_CLASS_COUNT

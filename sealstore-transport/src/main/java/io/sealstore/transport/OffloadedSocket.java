@@ -3,39 +3,44 @@ package io.sealstore.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link DirectSocket} on an {@link IoThread}, so that the host's loop only encodes and
- * decodes frames. The listener's methods run on the I/O thread, and the others on the host's loop.
+ * decodes frames. For a small message, neither thread writes to an object that the other one reads.
+ * See journal/decisions/gateway-socket-thread.md.
  */
-final class OffloadedSocket implements EstablishedSocket, DirectSocket.Listener {
-  /** Beyond this, input waits in the socket, so a slow host still slows its senders. */
-  static final int MAX_UNDELIVERED_BYTES = 1 << 20;
+final class OffloadedSocket implements EstablishedSocket {
+  /**
+   * Up to this size, bytes change threads in a new array. Those of a batch are adjacent, whereas a
+   * pooled buffer costs several cache misses.
+   */
+  static final int MAX_ARRAY_BYTES = 1024;
 
   private final IoThread ioThread;
-  private final FrameReader frameReader;
   private final DirectSocket socket;
-  private final AtomicLong undeliveredBytes = new AtomicLong();
 
-  /** The output on its way to {@link #socket}. */
-  private final AtomicLong submittedBytes = new AtomicLong();
+  /** Of all output so far, except arrays, which are small and leave with the next batch. */
+  private long submittedBytes;
+
+  // Only the I/O thread writes these.
+  private volatile long receivedBytes;
+  private volatile long socketUnsentBytes;
 
   /** Until it is deregistered, the channel can close the descriptor under the I/O thread. */
   private @Nullable List<Runnable> heldTasks = new ArrayList<>();
 
   OffloadedSocket(Channel channel, FrameReader frameReader, IoThread ioThread) {
     this.ioThread = ioThread;
-    this.frameReader = frameReader;
-    this.socket = DirectSocket.create(channel, this);
+    this.socket = new OffloadedInput(channel, frameReader, ioThread, this).socket;
   }
 
   void takeOverChannel(Channel channel) {
-    submitTask(() -> socket.registerWith(ioThread.eventLoop()));
+    submitTask(() -> socket.registerWith(ioThread.eventLoop));
     List<Runnable> tasks = requireNonNull(heldTasks);
     channel
         .deregister()
@@ -47,7 +52,7 @@ final class OffloadedSocket implements EstablishedSocket, DirectSocket.Listener 
 
   @Override
   public long getUnsentBytes() {
-    return submittedBytes.get() + socket.getUnsentBytes();
+    return submittedBytes - receivedBytes + socketUnsentBytes;
   }
 
   @Override
@@ -57,7 +62,16 @@ final class OffloadedSocket implements EstablishedSocket, DirectSocket.Listener 
 
   @Override
   public void flushFrames(@Nullable ByteBuf frames) {
-    submitOutput(frames == null ? 0 : frames.readableBytes(), () -> socket.flushFrames(frames));
+    DirectSocket target = socket;
+    if (frames == null) {
+      submitTask(() -> target.flushFrames(null));
+    } else if (frames.readableBytes() <= MAX_ARRAY_BYTES) {
+      byte[] bytes = ByteBufUtil.getBytes(frames);
+      LoopBuffers.getInstance().recycleBuffer(frames);
+      submitTask(() -> target.flushFrames(LoopBuffers.getInstance().copyArray(bytes)));
+    } else {
+      submitOutput(frames.readableBytes(), () -> target.flushFrames(frames));
+    }
   }
 
   @Override
@@ -65,46 +79,23 @@ final class OffloadedSocket implements EstablishedSocket, DirectSocket.Listener 
     submitTask(socket::abortConnection);
   }
 
-  @Override
-  public void readFrames(ByteBuf input) {
-    ByteBuf copy = LoopBuffers.getInstance().allocateBuffer(input.readableBytes());
-    copy.writeBytes(input);
-    ioThread.reserveInput(copy.capacity());
-    boolean isFull = undeliveredBytes.addAndGet(copy.capacity()) >= MAX_UNDELIVERED_BYTES;
-    ioThread.hostExecutor().execute(() -> deliverInput(copy, isFull));
-    socket.setInputPaused(isFull);
-  }
-
-  @Override
-  public void handleFailure(Throwable cause) {
-    ioThread.hostExecutor().execute(() -> frameReader.handleFailure(cause));
-  }
-
-  private void deliverInput(ByteBuf input, boolean hasPausedInput) {
-    try {
-      frameReader.readFrames(input);
-    } catch (RuntimeException | Error e) {
-      frameReader.handleFailure(e);
-    }
-    undeliveredBytes.addAndGet(-input.capacity());
-    ioThread.inputBudget().release(input.capacity());
-    LoopBuffers.getInstance().recycleBuffer(input);
-    if (hasPausedInput) {
-      submitTask(() -> socket.setInputPaused(undeliveredBytes.get() >= MAX_UNDELIVERED_BYTES));
-    }
+  /** Called on the I/O thread. */
+  void recordUnsentBytes(long sizeBytes) {
+    socketUnsentBytes = sizeBytes;
   }
 
   private void submitOutput(int sizeBytes, Runnable task) {
-    submittedBytes.addAndGet(sizeBytes);
+    submittedBytes += sizeBytes;
+    long totalBytes = submittedBytes;
     submitTask(() -> {
       task.run();
-      submittedBytes.addAndGet(-sizeBytes);
+      receivedBytes = totalBytes;
     });
   }
 
   private void submitTask(Runnable task) {
     if (heldTasks == null) {
-      ioThread.ioExecutor().execute(task);
+      ioThread.ioExecutor.execute(task);
     } else {
       heldTasks.add(task);
     }
