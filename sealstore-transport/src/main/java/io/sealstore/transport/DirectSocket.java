@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -34,12 +36,21 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
 
     void handleFailure(Throwable cause);
 
+    boolean isClientConnection();
+
     /** Called after each change of {@link #getUnsentBytes}. */
     default void recordUnsentBytes(long sizeBytes) {}
   }
 
   /** The memory of a queued buffer apart from its content. */
   private static final int BUFFER_OVERHEAD_BYTES = 96;
+
+  /** Linux's shortest. Once it has expired, a socket acknowledges the next segments at once. */
+  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(40);
+
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_QUICKACK = 12;
+  private static final long NO_INPUT = Long.MIN_VALUE;
 
   final Listener listener;
   final Socket socket;
@@ -48,6 +59,12 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   private @Nullable IoRegistration registration;
   private boolean isInputPaused;
   private boolean isStopped;
+
+  /** Whether requests and replies alternate, so that each can acknowledge the previous one. */
+  private final boolean isClientConnection;
+
+  /** When the first input since the last output arrived. */
+  private long unansweredInputNanos = NO_INPUT;
 
   /** Bytes that the socket did not take. It precedes {@link #queuedFrames}. */
   private @Nullable ByteBuf blockedOutput;
@@ -59,6 +76,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   /** {@code channel} has finished both handshakes and has no unsent output. */
   DirectSocket(Channel channel, Listener listener) {
     this.listener = listener;
+    this.isClientConnection = listener.isClientConnection();
     this.channel = channel;
     this.socket = (Socket) ((EpollSocketChannel) channel).fd();
   }
@@ -233,6 +251,9 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   }
 
   private void readInput(LoopBuffers buffers) throws IOException {
+    if (isClientConnection && unansweredInputNanos == NO_INPUT) {
+      unansweredInputNanos = System.nanoTime();
+    }
     for (int count = 0; count < Sockets.MAX_READS_PER_ITERATION && isUsable(); count++) {
       int sizeBytes = receiveInput(buffers);
       if (sizeBytes < 0) {
@@ -270,6 +291,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
     if (!isUsable()) {
       throw FrameReader.createEndOfInput();
     }
+    restoreDelayedAcknowledgements();
     LoopBuffers buffers = LoopBuffers.getInstance();
     while (blockedOutput == null) {
       if (sendPart(frames, buffers)) {
@@ -277,6 +299,19 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
       }
     }
     return false;
+  }
+
+  /**
+   * After a client's pause or a gateway's slow reply, Linux would acknowledge the next input in a
+   * packet of its own, which costs both machines nearly as much as a request.
+   */
+  private void restoreDelayedAcknowledgements() throws IOException {
+    if (unansweredInputNanos != NO_INPUT) {
+      if (System.nanoTime() - unansweredInputNanos >= ACKNOWLEDGEMENT_DELAY_NANOS) {
+        socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
+      }
+      unansweredInputNanos = NO_INPUT;
+    }
   }
 
   /** Takes what the socket has left of {@code output}, and sends it before all else. */

@@ -54,6 +54,11 @@ final class FrameReader extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public boolean isClientConnection() {
+    return peer.isClientConnection();
+  }
+
+  @Override
   public void readFrames(ByteBuf input) {
     peer.host.clearEventTime();
     while (input.isReadable() && peer.usesChannel(channel)) {

@@ -53,6 +53,11 @@ final class OffloadedInput implements DirectSocket.Listener {
   }
 
   @Override
+  public boolean isClientConnection() {
+    return frameReader.isClientConnection();
+  }
+
+  @Override
   public void recordUnsentBytes(long sizeBytes) {
     output.recordUnsentBytes(sizeBytes);
   }

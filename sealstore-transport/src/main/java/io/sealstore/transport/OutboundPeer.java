@@ -27,7 +27,6 @@ final class OutboundPeer extends SocketPeer {
 
   private long backoffNanos;
   private long nextAttemptNanos;
-  private long lastWriteNanos;
   private @Nullable Throwable lastFailure;
 
   OutboundPeer(NetworkHost host, String nodeId) {
@@ -83,18 +82,6 @@ final class OutboundPeer extends SocketPeer {
     isEstablished = false;
     nextAttemptNanos = host.getNanoTime() + backoffNanos;
     backoffNanos = RECONNECT_BACKOFF.getNextDelayNanos(backoffNanos);
-  }
-
-  /** After an idle period, Linux would acknowledge a reply just before the next request does. */
-  @Override
-  void prepareWrite(Channel source) {
-    if (isClientConnection()) {
-      long nowNanos = host.getNanoTime();
-      if (nowNanos - lastWriteNanos >= Sockets.ACKNOWLEDGEMENT_DELAY_NANOS) {
-        Sockets.delayAcknowledgements(source);
-      }
-      lastWriteNanos = nowNanos;
-    }
   }
 
   @Override

@@ -95,9 +95,6 @@ abstract class SocketPeer implements Peer {
   /** Called after {@link #getBufferedBytes} has grown. It can close the connection. */
   void recordBufferGrowth(int sizeBytes) {}
 
-  /** Called before each write to the socket of {@code source}. */
-  void prepareWrite(Channel source) {}
-
   @Override
   public final void send(Message message) {
     if (!isConnected && !(host.isRunning() && requestConnection())) {
@@ -274,7 +271,6 @@ abstract class SocketPeer implements Peer {
       return;
     }
     pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
-    prepareWrite(channel);
     int sizeBytes = frames == null ? 0 : frames.writerIndex();
     if (socket != null) {
       socket.flushFrames(frames);

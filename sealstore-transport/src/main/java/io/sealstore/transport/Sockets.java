@@ -1,6 +1,5 @@
 package io.sealstore.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -32,9 +31,6 @@ public final class Sockets {
 
   /** A peer with more unsent bytes than this is disconnected. It exceeds two maximal frames. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
-
-  /** Linux's shortest. Once it has expired, a socket acknowledges the next segments at once. */
-  static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
   /** A new attempt replaces TCP's exponentially spaced retransmissions of the SYN. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
@@ -101,13 +97,6 @@ public final class Sockets {
       config.setOption(
           EpollChannelOption.TCP_KEEPIDLE, (int) NANOSECONDS.toSeconds(Timing.SETTLING_TIME_NANOS));
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
-    }
-  }
-
-  /** Lets acknowledgements wait for outgoing data, until one of them has waited in vain. */
-  static void delayAcknowledgements(Channel channel) {
-    if (channel instanceof EpollSocketChannel epollChannel && channel.isOpen()) {
-      epollChannel.config().setTcpQuickAck(false);
     }
   }
 
