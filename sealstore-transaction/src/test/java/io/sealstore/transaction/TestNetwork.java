@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
 import java.util.Comparator;
@@ -33,6 +34,7 @@ public final class TestNetwork implements AutoCloseable {
   private final Random random = new Random(1);
   private long nowNanos;
   private long eventCount;
+  private long socketDelayNanos;
 
   /** Starts a new incarnation of {@code nodeId} and ends any earlier one. */
   public Environment startNode(String nodeId) {
@@ -56,6 +58,11 @@ public final class TestNetwork implements AutoCloseable {
     if (isIsolated) {
       isolatedNodeIds.add(nodeId);
     }
+  }
+
+  /** Sets what the nodes report, without delaying any message. */
+  public void setSocketDelayNanos(long delayNanos) {
+    socketDelayNanos = delayNanos;
   }
 
   public long getMetric(String nodeId, String name) {
@@ -91,7 +98,7 @@ public final class TestNetwork implements AutoCloseable {
     event.task().run();
   }
 
-  private final class Node implements Scheduler {
+  private final class Node implements Scheduler, Network {
     private final String nodeId;
     private final Environment environment;
     private final Map<String, Peer> peers = new HashMap<>();
@@ -99,7 +106,7 @@ public final class TestNetwork implements AutoCloseable {
 
     Node(String nodeId) {
       this.nodeId = nodeId;
-      this.environment = new Environment(nodeId, this, this::getPeer, random);
+      this.environment = new Environment(nodeId, this, this, random);
     }
 
     @Override
@@ -124,7 +131,13 @@ public final class TestNetwork implements AutoCloseable {
       events.add(new Event(nowNanos + delayNanos, eventCount++, event));
     }
 
-    private Peer getPeer(String targetId) {
+    @Override
+    public long measureSocketDelayNanos() {
+      return socketDelayNanos;
+    }
+
+    @Override
+    public Peer getPeer(String targetId) {
       return peers.computeIfAbsent(targetId, _ -> new Link(nodeId, targetId));
     }
   }

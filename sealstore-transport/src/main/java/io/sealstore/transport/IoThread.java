@@ -21,10 +21,31 @@ final class IoThread {
   private final Semaphore inputBudget = new Semaphore(MAX_UNDELIVERED_BYTES);
   private int unaccountedBytes;
 
+  // The host starts a probe, and this thread ends it.
+  private long probeStartNanos;
+  private volatile boolean isProbeQueued;
+  private volatile long lastQueueNanos;
+
   IoThread(EventLoop eventLoop, EventLoop hostLoop) {
     this.eventLoop = eventLoop;
     this.ioExecutor = new TaskHandoff(hostLoop, eventLoop);
     this.hostExecutor = new TaskHandoff(eventLoop, hostLoop);
+  }
+
+  /** Called on the host. Returns how long its latest probe has waited for this thread. */
+  long measureQueueNanos() {
+    long nowNanos = System.nanoTime();
+    if (isProbeQueued) {
+      return Math.max(lastQueueNanos, nowNanos - probeStartNanos);
+    }
+    isProbeQueued = true;
+    probeStartNanos = nowNanos;
+    long queueNanos = lastQueueNanos;
+    ioExecutor.execute(() -> {
+      lastQueueNanos = System.nanoTime() - nowNanos;
+      isProbeQueued = false;
+    });
+    return queueNanos;
   }
 
   /** Called on this thread, after it has passed {@code sizeBytes} of input to the host. */

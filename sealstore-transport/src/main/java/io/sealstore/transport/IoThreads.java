@@ -16,6 +16,9 @@ final class IoThreads {
   private int minConnectionCount;
   private int nextClientIndex;
 
+  /** A thread starts with its first task, so it gets none before it has a socket. */
+  private boolean hasOffloadedClient;
+
   IoThreads(EventLoop hostLoop) {
     this.hostLoop = hostLoop;
   }
@@ -37,8 +40,20 @@ final class IoThreads {
     if (clientThreads.isEmpty() || connectionCount < minConnectionCount) {
       return null;
     }
+    hasOffloadedClient = true;
     nextClientIndex = (nextClientIndex + 1) % clientThreads.size();
     return clientThreads.get(nextClientIndex);
+  }
+
+  /** A request waits for about one iteration of its thread, and so does its reply. */
+  long measureClientDelayNanos() {
+    long delayNanos = 0;
+    if (hasOffloadedClient) {
+      for (IoThread thread : clientThreads) {
+        delayNanos = Math.max(delayNanos, 2 * thread.measureQueueNanos());
+      }
+    }
+    return delayNanos;
   }
 
   /** Hands over the output of a batch. */

@@ -243,6 +243,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return peer;
   }
 
+  @Override
+  public long measureSocketDelayNanos() {
+    return ioThreads.measureClientDelayNanos();
+  }
+
   /** Returns a peer with a connection of its own, which the caller must disconnect at shutdown. */
   public Peer createPeer(String nodeId) {
     return new OutboundPeer(this, nodeId);

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class TaskHandoff implements Executor {
   private static final Logger LOG = LoggerFactory.getLogger(TaskHandoff.class);
 
+  /** About a millisecond of socket calls, so both loops work at once during a long iteration. */
+  private static final int MAX_UNPUBLISHED_COUNT = 128;
+
   private final SingleThreadEventLoop sourceLoop;
   private final SingleThreadEventLoop targetLoop;
 
@@ -39,7 +42,7 @@ final class TaskHandoff implements Executor {
   @Override
   public void execute(Runnable task) {
     unpublishedTasks.add(task);
-    if (sourceLoop.isShuttingDown()) {
+    if (unpublishedTasks.size() >= MAX_UNPUBLISHED_COUNT || sourceLoop.isShuttingDown()) {
       publishTasks();
     } else if (!isPublicationScheduled) {
       isPublicationScheduled = true;

@@ -66,6 +66,10 @@ final class HostFixture implements AutoCloseable {
     host.offloadClientSockets(List.of(ioLoops.next(), ioLoops.next()), minConnectionCount);
   }
 
+  void blockIoThreads(CompletableFuture<?> release) {
+    ioLoops.forEach(loop -> loop.execute(release::join));
+  }
+
   RecordingHost createHost(String nodeId, String clusterId, InetSocketAddress serverAddress) {
     var cluster = new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress), null);
     return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));

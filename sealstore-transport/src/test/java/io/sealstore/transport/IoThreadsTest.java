@@ -6,6 +6,7 @@ import static io.sealstore.transport.HostFixture.SERVER_ID;
 import static io.sealstore.transport.HostFixture.TIMEOUT_SECONDS;
 import static io.sealstore.transport.HostFixture.createWrite;
 import static io.sealstore.transport.HostFixture.takeNext;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,20 @@ class IoThreadsTest {
   }
 
   @Test
+  void reportsTheDelayOfABlockedThread() throws Exception {
+    var isThreadReleased = new CompletableFuture<Boolean>();
+    fixture.blockIoThreads(isThreadReleased);
+    try {
+      measureSocketDelayNanos();
+      MILLISECONDS.sleep(50);
+
+      assertThat(measureSocketDelayNanos()).isGreaterThanOrEqualTo(2 * MILLISECONDS.toNanos(50));
+    } finally {
+      isThreadReleased.complete(true);
+    }
+  }
+
+  @Test
   void reportsDisconnectsInBothDirections() throws Exception {
     RecordingHost last = clients.remove(CLIENT_COUNT - 1);
     last.host.execute(() -> last.host.getPeer(SERVER_ID).disconnect());
@@ -86,6 +101,10 @@ class IoThreadsTest {
     for (RecordingHost client : clients) {
       takeNext(client.disconnects);
     }
+  }
+
+  private long measureSocketDelayNanos() {
+    return CompletableFuture.supplyAsync(server.host::measureSocketDelayNanos, server.host).join();
   }
 
   private void assertEchoes(int count, IntUnaryOperator entryBytes) throws InterruptedException {

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -214,6 +215,24 @@ class TlsSocketTest {
 
     assertThat(takeNext(server.disconnects).getQueuedBytes()).isZero();
     assertThat(server.getMetric("transport_evicted_connections_total")).isEqualTo(1);
+  }
+
+  /** An I/O thread takes small writes without counting them, until the socket is full. */
+  @Test
+  void countsSmallWritesThatTheClientDoesNotRead() throws Exception {
+    Peer peer = client.join();
+    Supplier<Long> sendWrite =
+        () -> {
+          peer.send(createWrite(1, OffloadedSocket.MAX_ARRAY_BYTES - 100));
+          return peer.getQueuedBytes();
+        };
+    long queuedBytes = 0;
+
+    for (int index = 0; index < 100_000 && queuedBytes < 1 << 20; index++) {
+      queuedBytes = CompletableFuture.supplyAsync(sendWrite, server.host).join();
+    }
+
+    assertThat(queuedBytes).isGreaterThanOrEqualTo(1 << 20);
   }
 
   @Test

@@ -95,6 +95,11 @@ public final class Environment {
     return network.getPeer(nodeId);
   }
 
+  /** See {@link Network#measureSocketDelayNanos}. */
+  public long measureSocketDelayNanos() {
+    return network.measureSocketDelayNanos();
+  }
+
   /** Sends {@code message} to the node of each member of {@code group}. */
   public void sendToGroup(Group group, Message message) {
     for (Member member : group.members()) {

@@ -7,4 +7,12 @@ public interface Network {
    * demand, and is the sender of the replies that arrive on its connection.
    */
   Peer getPeer(String nodeId);
+
+  /**
+   * Returns how long a client's request and its reply currently wait for other threads, which no
+   * handler can observe.
+   */
+  default long measureSocketDelayNanos() {
+    return 0;
+  }
 }

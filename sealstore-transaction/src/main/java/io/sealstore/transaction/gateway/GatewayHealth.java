@@ -216,7 +216,8 @@ final class GatewayHealth {
               .mapToLong(GatewaySummary::medianLatencyNanos)
               .max()
               .orElse(latencyNanos);
-      latencyWeight.addSample(latencyNanos, medianNanos, isClusterBusy());
+      latencyWeight.addSample(
+          latencyNanos + environment.measureSocketDelayNanos(), medianNanos, isClusterBusy());
     }
   }
 }

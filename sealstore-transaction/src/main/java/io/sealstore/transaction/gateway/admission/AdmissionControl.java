@@ -406,7 +406,9 @@ public final class AdmissionControl {
     backloggedSessions.forEach(session -> session.reportAgeSamples += ageIncrement);
     backloggedSessions.removeIf(session -> session.reportAgeSamples > BACKLOG_VALIDITY_SAMPLES);
     waitingCount = backloggedSessions.stream().mapToLong(session -> session.waitingCount).sum();
-    concurrency.updateLimit(elapsedNanos, load.requestCount, waitingCount, logStallNanos);
+    long socketCount = concurrency.estimateQueueCount(environment.measureSocketDelayNanos());
+    concurrency.updateLimit(
+        elapsedNanos, load.requestCount, waitingCount + socketCount, logStallNanos);
   }
 
   private void handleDisconnect(Peer peer) {

@@ -72,6 +72,11 @@ final class ConcurrencyLimit {
     return (int) (100 * sendShare);
   }
 
+  /** Returns how many requests are in a queue whose delay is {@code delayNanos}. */
+  long estimateQueueCount(long delayNanos) {
+    return (long) (completionsPerNano * delayNanos);
+  }
+
   void recordRefusals(int count) {
     detector.recordRefusals(count);
   }
@@ -84,7 +89,7 @@ final class ConcurrencyLimit {
   /**
    * Ends a sample.
    *
-   * @param waitingCount the new transactions that wait in clients
+   * @param waitingCount the requests that wait in clients or for a socket thread
    * @param stallNanos how long the log has left requests without any answer
    */
   void updateLimit(long elapsedNanos, int inFlightCount, long waitingCount, long stallNanos) {

@@ -107,6 +107,19 @@ class AdmissionControlTest {
     assertThat(maxDelayMillis).isEqualTo(baseDelayMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 400})
+  void detectsOverloadInTheQueueOfASocketThread(int delayMillis) {
+    var source = new Source(NORMAL, CAPACITY_PER_MILLI / 2);
+    runMillis(1000, source);
+    network.setSocketDelayNanos(MILLISECONDS.toNanos(delayMillis));
+
+    // A queue that does not grow is an overload once it has failed to drain.
+    runMillis(2000, source);
+
+    assertThat(admission.isOverloaded()).isEqualTo(delayMillis == 400);
+  }
+
   @Test
   void refusesLowerPrioritiesFirst() {
     var high = new Source(HIGH, 40);
