@@ -219,8 +219,8 @@ class GatewayLinkScenarioTest {
   }
 
   private void runSlowFailover() {
-    cluster.holdMessages(Sealed.class).setDelay(MILLISECONDS.toNanos(280));
-    cluster.holdMessages(Accepted.class).setDelay(MILLISECONDS.toNanos(280));
+    cluster.holdMessages(Sealed.class).setDelay(MILLISECONDS.toNanos(290));
+    cluster.holdMessages(Accepted.class).setDelay(MILLISECONDS.toNanos(290));
     SimulatedNode sequencer = cluster.getSequencer();
     sequencer.pause();
     cluster.runFor(Duration.ofSeconds(3));

@@ -82,6 +82,11 @@ public final class LayoutServer {
           lags.sampleWatermark();
           diskPressure.updatePressure();
           controller.checkCluster();
+          // All commits wait for this timeout, so it is not rounded up to a tick.
+          long remainingNanos = monitor.getNanosUntilSequencerTimeout();
+          if (remainingNanos > 0 && remainingNanos < settings.tickNanos()) {
+            environment.schedule(remainingNanos, controller::checkCluster);
+          }
         });
 
     var admin = new AdminHandler(cluster, monitor, classifier, controller);

@@ -60,6 +60,7 @@ final class PrivateCluster implements AutoCloseable {
   private static final String MDC_KEY = "privateCluster";
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final long FAILOVER_DELAY_MILLIS = 50;
   private static final long DISK_BYTES = 32 << 20;
 
   private final ClusterConfig config;
@@ -154,6 +155,13 @@ final class PrivateCluster implements AutoCloseable {
         admin.collectReplies(nodeIds, MetricsRequest::new, MetricsReply.class, REQUEST_TIMEOUT),
         admin.collectReplies(
             nodeIds, id -> new TraceRequest(id, 0), TraceReply.class, REQUEST_TIMEOUT));
+  }
+
+  /** Stops the first sequencer while the transactions that have just started are in flight. */
+  void stopSequencerLater() {
+    NetworkHost host =
+        hosts.get(config.nodes().indexOf(config.getNode(findNodeId(Role.SEQUENCER))));
+    var _ = nodeLoop.schedule(host::close, FAILOVER_DELAY_MILLIS, MILLISECONDS);
   }
 
   /** Returns new connections to the gateways, which share one event loop. */

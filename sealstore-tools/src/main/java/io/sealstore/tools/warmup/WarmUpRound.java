@@ -15,7 +15,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The life of one {@link PrivateCluster}: its bootstrap, light load, full load, overload, a
- * checkpoint and its trim. Each round has a new one, so the compiler also sees what runs only once.
+ * checkpoint and its trim, and a failover. Each round has a new one, so the compiler also sees what
+ * runs only once.
  */
 final class WarmUpRound {
   /** Each phase opens new connections. */
@@ -61,6 +62,14 @@ final class WarmUpRound {
         var _ = waitForResult(cluster, cluster.inspectNodes());
       }
       var _ = waitForResult(cluster, cluster.runCheckpoint());
+      if (model.tolerance() > 0) {
+        Phase phase = phases.getFirst();
+        var load =
+            SyntheticLoad.runTransactions(
+                cluster.openConnections(1), phase.clientCount(), phase.transactionCount());
+        cluster.stopSequencerLater();
+        var _ = waitForResult(cluster, load);
+      }
       return successCount;
     }
   }

@@ -180,8 +180,7 @@ public final class NodeMonitor {
     if (observation == null) {
       return true;
     }
-    long silenceNanos = clock.getNanoTime() - Math.max(observation.heartbeatNanos, isolatedNanos);
-    return silenceNanos >= getSilenceTimeoutNanos(observation)
+    return getNanosUntilTimeout(observation) <= 0
         || (observation.disconnectCount >= DISCONNECTS_OF_DEAD_PROCESS
             && observation.disconnectNanos > isolatedNanos);
   }
@@ -252,6 +251,18 @@ public final class NodeMonitor {
       Peer inboundPeer = observation.inboundPeer;
       (inboundPeer != null && isUp(nodeId) ? inboundPeer : observation.outboundPeer).send(message);
     }
+  }
+
+  /** Returns how much longer the sequencer may be silent, or at most 0 if it is suspected. */
+  public long getNanosUntilSequencerTimeout() {
+    Observation observation = observations.get(cluster.getLayout().sequencer().nodeId());
+    return observation == null ? 0 : getNanosUntilTimeout(observation);
+  }
+
+  private long getNanosUntilTimeout(Observation observation) {
+    return Math.max(observation.heartbeatNanos, isolatedNanos)
+        + getSilenceTimeoutNanos(observation)
+        - clock.getNanoTime();
   }
 
   private long getSilenceTimeoutNanos(Observation observation) {

@@ -217,6 +217,10 @@ public final class Controller {
     if (current.getPhase() == Reconfiguration.Phase.FINISHED) {
       metrics.decisions().increment();
       announceLayout(current.getProposal());
+      LOG.info(
+          "Decided epoch={} after phaseMillis={}",
+          current.getProposal().epoch(),
+          current.getDurationMillisByPhase());
       epochLog.recordDecision(current.getProposal().epoch(), current.getPlan().reason());
     } else if (current.getPhase() == Reconfiguration.Phase.ABORTED) {
       abortAttempt(current);

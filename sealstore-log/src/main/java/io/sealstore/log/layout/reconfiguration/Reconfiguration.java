@@ -1,6 +1,7 @@
 package io.sealstore.log.layout.reconfiguration;
 
 import static io.sealstore.log.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
@@ -27,8 +28,10 @@ import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +71,7 @@ final class Reconfiguration {
   private final SealRound sealRound;
   private final PlannedMembers plannedMembers;
   private final ControllerMetrics metrics;
+  private final Map<Phase, Long> durationMillisByPhase = new EnumMap<>(Phase.class);
   private Phase phase = Phase.PREPARING;
   private long phaseStartNanos;
   private long progressNanos;
@@ -113,11 +117,16 @@ final class Reconfiguration {
             proposer,
             sealRound,
             environment.createRequestId());
+    phaseStartNanos = environment.getNanoTime();
     enterPhase(Phase.PREPARING);
   }
 
   Phase getPhase() {
     return phase;
+  }
+
+  Map<Phase, Long> getDurationMillisByPhase() {
+    return durationMillisByPhase;
   }
 
   Planner.Plan getPlan() {
@@ -168,7 +177,7 @@ final class Reconfiguration {
         case PROBING -> finishProbing();
         case SEALING -> finishSealing();
         case COPYING -> finishCopying();
-        case ACCEPTING -> phase = proposer.isDecided() ? Phase.FINISHED : phase;
+        case ACCEPTING -> finishAccepting();
         case FINISHED, ABORTED -> {}
       }
     } while (phase != previousPhase);
@@ -352,6 +361,12 @@ final class Reconfiguration {
         < graceEndNanos + (isKnownToBeSlow ? Timing.SETTLING_TIME_NANOS : 0);
   }
 
+  private void finishAccepting() {
+    if (proposer.isDecided()) {
+      enterPhase(Phase.FINISHED);
+    }
+  }
+
   private List<String> getSealTargets() {
     return layout.isBootstrapped()
         ? plannedMembers.getStorageNodeIds()
@@ -361,6 +376,8 @@ final class Reconfiguration {
   private void enterPhase(Phase nextPhase) {
     checkInvariant(
         nextPhase.compareTo(phase) >= 0, "nextPhase=%s precedes phase=%s", nextPhase, phase);
+    durationMillisByPhase.put(
+        phase, NANOSECONDS.toMillis(environment.getNanoTime() - phaseStartNanos));
     phase = nextPhase;
     phaseStartNanos = environment.getNanoTime();
     progressNanos = phaseStartNanos;
