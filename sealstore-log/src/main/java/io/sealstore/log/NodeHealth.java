@@ -8,6 +8,8 @@ import io.sealstore.protocol.log.LayoutHealth;
 import io.sealstore.protocol.log.ReaderHealth;
 import io.sealstore.protocol.log.SequencerHealth;
 import io.sealstore.protocol.log.StorageHealth;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -136,6 +138,13 @@ public final class NodeHealth {
    */
   public long missedWatermark;
 
+  private final List<BooleanSupplier> logFailureChecks = new ArrayList<>();
+
+  /** {@code isFailing} tells whether one kind of this node's requests to the log keeps failing. */
+  public void addLogFailureCheck(BooleanSupplier isFailing) {
+    logFailureChecks.add(isFailing);
+  }
+
   /** The roles of a node share one disk. */
   public boolean isDiskStalled() {
     return isLayoutDiskStalled.getAsBoolean() || isStorageDiskStalled.getAsBoolean();
@@ -174,6 +183,7 @@ public final class NodeHealth {
         isLayoutDiskBusy.getAsBoolean() || isStorageDiskBusy.getAsBoolean(),
         topologyHash,
         addressHash,
-        highestVersion);
+        highestVersion,
+        logFailureChecks.stream().noneMatch(BooleanSupplier::getAsBoolean));
   }
 }

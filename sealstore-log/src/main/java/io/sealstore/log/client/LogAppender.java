@@ -69,6 +69,7 @@ public final class LogAppender {
   private int gatewayCount;
   private long stagedCount;
   private long discardEndNanos = Long.MIN_VALUE;
+  private boolean hasLastRequestTimedOut;
   private long appliedOffset;
   private long appliedOffsetAtLastCheck;
 
@@ -89,6 +90,7 @@ public final class LogAppender {
     context.layouts().addListener(this::handleLayout);
     countGateways();
     context.topologies().addListener(this::countGateways);
+    context.health().addLogFailureCheck(this::isFailing);
   }
 
   public void startAppend(Append append) {
@@ -143,6 +145,12 @@ public final class LogAppender {
   /** The caller would by now have completed any append at or below {@code offset}. */
   public void recordAppliedOffset(long offset) {
     appliedOffset = Math.max(appliedOffset, offset);
+  }
+
+  /** An entry that has an offset and only waits for its replay is no failure of the log. */
+  private boolean isFailing() {
+    return (hasLastRequestTimedOut && getAwaitingGrantCount() > 0)
+        || environment.getNanoTime() - DetectionTiming.STALL_TIMEOUT_NANOS < discardEndNanos;
   }
 
   private void countGateways() {
@@ -342,6 +350,7 @@ public final class LogAppender {
 
   private void recordReply(PendingRequest request) {
     long latencyNanos = environment.getNanoTime() - request.sendNanos();
+    hasLastRequestTimedOut = false;
     bindTimeout.recordLatency(latencyNanos);
     transferTimeout.recordReply(request.sentBytes(), latencyNanos);
   }
@@ -389,6 +398,7 @@ public final class LogAppender {
             nowNanos - request.sendNanos()
                 >= request.timeoutNanos()
                     + transferTimeout.computeTimeoutNanos(request.sentBytes()))) {
+      hasLastRequestTimedOut = true;
       transferTimeout.recordTimeout(request.sentBytes());
       // The requests of one round expire together, and count as one timeout.
       if (request.isStaged() && request.timeoutNanos() >= bindTimeout.getTimeoutNanos()) {

@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -177,6 +178,9 @@ public final class ReadBarrier {
     environment.addMessageHandler(Confirm.class, this::handleConfirm);
     environment.addFlushHandler(FlushStage.BARRIER_ROUNDS, this::startRoundIfDue);
     context.layouts().addListener(_ -> abandonRounds());
+    context
+        .health()
+        .addLogFailureCheck(() -> getRoundAgeNanos() >= DetectionTiming.STALL_TIMEOUT_NANOS);
   }
 
   /** Passes the last released offset to {@code callback}, or else runs {@code onTimeout}. */

@@ -5,6 +5,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
@@ -28,6 +29,7 @@ public final class ReleaseTracker {
   private long trimOffset = Layout.FIRST_OFFSET;
   private long polledEndOffset;
   private int skippedPollCount;
+  private long unansweredIntervalCount;
   private boolean hasReceivedRelease;
 
   /** Polls the sequencer. If {@code isContinuous}, it also receives every release at once. */
@@ -37,6 +39,7 @@ public final class ReleaseTracker {
     environment.addMessageHandler(Release.class, this::handleRelease);
     environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::pollIfDue);
     context.layouts().addListener(this::handleLayout);
+    context.health().addLogFailureCheck(this::isSequencerSilent);
     handleLayout(context.layouts().getLayout());
   }
 
@@ -115,6 +118,7 @@ public final class ReleaseTracker {
       return; // The next poll closes the gap.
     }
     hasReceivedRelease = true;
+    unansweredIntervalCount = 0;
     for (long offset : release.noOpOffsets()) {
       noOpOffsets.add(offset);
     }
@@ -125,7 +129,14 @@ public final class ReleaseTracker {
     }
   }
 
+  /** It counts intervals instead of time, so a pause of this process is no silence. */
+  private boolean isSequencerSilent() {
+    return unansweredIntervalCount * Timing.POLL_INTERVAL_NANOS
+        > DetectionTiming.STALL_TIMEOUT_NANOS;
+  }
+
   private void pollIfDue() {
+    unansweredIntervalCount += unansweredIntervalCount > 0 ? 1 : 0;
     if (isContinuous || endOffset > polledEndOffset || ++skippedPollCount > IDLE_SKIP_COUNT) {
       skippedPollCount = 0;
       polledEndOffset = endOffset;
@@ -136,6 +147,7 @@ public final class ReleaseTracker {
   /** Requests the releases that this tracker lacks. */
   public void pollSequencer() {
     if (layout.isBootstrapped()) {
+      unansweredIntervalCount = Math.max(1, unansweredIntervalCount);
       environment
           .getPeer(layout.sequencer().nodeId())
           .send(new SubscribeReleases(layout.epoch(), endOffset, isContinuous));

@@ -1,6 +1,7 @@
 package io.sealstore.protocol.log;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.codec.Since;
 
 /**
  * What the roles of one node report in a heartbeat. The fields of roles that it lacks are unset.
@@ -16,6 +17,7 @@ import io.sealstore.protocol.Role;
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
  * @param highestVersion the highest cluster version that the node supports
+ * @param isLogResponsive whether the node's read barriers, appends and polls for releases succeed
  */
 public record Health(
     LayoutHealth layout,
@@ -31,7 +33,8 @@ public record Health(
     boolean isDiskBusy,
     int topologyHash,
     int addressHash,
-    int highestVersion) {
+    int highestVersion,
+    @Since(value = 5, isIgnorable = true) boolean isLogResponsive) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
       new Health(
@@ -48,7 +51,8 @@ public record Health(
           false,
           0,
           0,
-          0);
+          0,
+          false);
 
   /** Returns false if the disk keeps the node from voting or sealing in {@code role}. */
   public boolean canWriteState(Role role) {
@@ -75,6 +79,7 @@ public record Health(
         isDiskBusy,
         topologyHash,
         addressHash,
-        highestVersion);
+        highestVersion,
+        isLogResponsive);
   }
 }

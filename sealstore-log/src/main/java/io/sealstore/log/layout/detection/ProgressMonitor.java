@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the epoch by whether commits and reads complete, and tells each gateway how the others do.
- * The epoch is stalled while most gateways are, or while the log releases nothing. See
+ * The epoch is stalled while most gateways are, or while the log releases nothing. It ends only if
+ * the log fails some node, because no epoch speeds up a reader. See
  * journal/decisions/end-to-end-failover.md.
  */
 public final class ProgressMonitor {
@@ -67,6 +68,9 @@ public final class ProgressMonitor {
 
   /** Like {@link #explainedNanos}, without busy disks as a cause. */
   private long diskWaitStartNanos;
+
+  /** The last time at which the log served every node. */
+  private long responsiveNanos;
 
   private long epochStartNanos;
   private boolean shouldEndEpoch;
@@ -165,8 +169,12 @@ public final class ProgressMonitor {
         && nowNanos - Math.max(diskWaitStartNanos, epochStartNanos) < MAX_DISK_WAIT_NANOS) {
       explainedNanos = nowNanos;
     }
-    links.requestTests(isStalled ? stalledGatewayIds : listUnavailableGatewayIds(), isStalled);
-    boolean canImprove = isStalled && hasBetterSequencer();
+    boolean isLogFailing = isStalled && (isLogStalled() || !isLogResponsive());
+    if (!isLogFailing) {
+      responsiveNanos = nowNanos;
+    }
+    links.requestTests(isStalled ? stalledGatewayIds : listUnavailableGatewayIds(), isLogFailing);
+    boolean canImprove = isLogFailing && hasBetterSequencer();
     isMoveExpected = canImprove && getStallNanos(progressNanos) < settings.stallTimeoutNanos();
     shouldEndEpoch =
         hasTimedOut(explainedNanos, settings.stallTimeoutNanos())
@@ -184,8 +192,15 @@ public final class ProgressMonitor {
     return unreleasedHeartbeatCount > INTERVALS_UNTIL_STALL;
   }
 
+  private boolean isLogResponsive() {
+    return cluster.getTopology().nodes().stream()
+        .map(Topology.Node::id)
+        .filter(monitor::isUp)
+        .allMatch(nodeId -> monitor.getHealth(nodeId).isLogResponsive());
+  }
+
   private boolean hasTimedOut(long startNanos, long timeoutNanos) {
-    return getStallNanos(Math.max(startNanos, epochStartNanos))
+    return getStallNanos(Math.max(startNanos, Math.max(responsiveNanos, epochStartNanos)))
         >= Backoff.ofDoublings(timeoutNanos, MAX_TIMEOUT_DOUBLINGS).getDelayNanos(endedEpochCount);
   }
 
