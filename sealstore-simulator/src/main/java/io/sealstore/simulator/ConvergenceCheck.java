@@ -67,7 +67,7 @@ public final class ConvergenceCheck {
     return true;
   }
 
-  /** An earlier epoch can have had fewer stripes. */
+  /** An earlier epoch can have had another number of stripes. */
   private int getStripeIndex(long offset) {
     return Layout.getStripeIndex(
         offset, log.getLayout(log.getDecision(offset).epoch()).stripes().size());

@@ -66,7 +66,7 @@ public final class FileOracle {
   public boolean hasAllCopies() {
     return liveFiles.files().stream()
         .allMatch(file ->
-            cluster.getReplicas(file.stripeIndex()).stream().allMatch(node -> canRead(node, file)));
+            cluster.getLayout().getOwners(file.stripeIndex()).getNodeIds().stream().allMatch(nodeId -> canRead(cluster.getNode(nodeId), file)));
   }
 
   void observeSend(Transmission sent) {

@@ -168,6 +168,31 @@ class CheckpointFilesTest {
     assertRestore(backup);
   }
 
+  /** Without replication, each entry and file of the removed stripe has only one source. */
+  @Test
+  void keepsRecordsAfterRemovalOfStripeAndItsNode() throws Exception {
+    Path clusterDirectory = directory.resolve("source");
+    cluster = new ProcessCluster(clusterDirectory, new LocalTopology(1, 0, 2, 0, 1, 1, 1));
+    cluster.startNodes();
+    table.writeCommits(cluster, COMMIT_COUNT);
+    cluster.runSubcommand("checkpoint").assertSuccess();
+    table.writeCommits(cluster, COMMIT_COUNT);
+    assertThat(listStoredFiles("storage-2")).isNotEmpty();
+
+    try (var client = cluster.connectClient();
+        var increments = new IncrementLoop(client)) {
+      CommandResult.runCommand("local", "start", "--dir", clusterDirectory, "--stripes=1")
+          .assertSuccess();
+      increments.finishAndCheck();
+    }
+
+    assertThat(cluster.findProcess("storage-2")).isEmpty();
+    cluster.killAndLaunchNodes();
+    cluster.runSubcommand("status", "--wait").assertSuccess();
+    table.assertContents(cluster);
+    CommandResult.runCommand("log", "verify", "--config", cluster.getClusterFile()).assertSuccess();
+  }
+
   /** Replaces the cluster by one with more shards and stripes. */
   private void assertRestore(Path backup) throws Exception {
     cluster.close();

@@ -99,7 +99,7 @@ final class LogComparison {
       if (copy.length > 0) {
         copies.put(nodeId, copy);
         entryCounts.merge(nodeId, 1L, Long::sum);
-      } else if (layout.stripes().get(stripeIndex).hasNode(nodeId)) {
+      } else if (layout.getOwners(stripeIndex).hasNode(nodeId)) {
         missingEntryCounts.merge(nodeId, 1L, Long::sum);
       }
     });
@@ -129,14 +129,8 @@ final class LogComparison {
     }
   }
 
-  /** A stripe that was added after the layout was fetched has no known members. */
   private List<String> listAnsweringMembers(StoredFile file) {
-    return file.stripeIndex() < layout.stripes().size()
-        ? layout
-            .stripes()
-            .get(file.stripeIndex())
-            .selectNodeIds(member -> !hasError(member.nodeId()))
-        : List.of();
+    return layout.getOwners(file.stripeIndex()).selectNodeIds(member -> !hasError(member.nodeId()));
   }
 
   LogVerification createResult(long fromOffset, long toOffset) {

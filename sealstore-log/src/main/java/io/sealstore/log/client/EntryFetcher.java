@@ -136,9 +136,7 @@ public final class EntryFetcher {
   }
 
   private List<String> listMemberIds(Query query) {
-    List<Group> stripes = context.layouts().getLayout().stripes();
-    int stripeIndex = query.stripeIndex();
-    return stripeIndex < stripes.size() ? stripes.get(stripeIndex).getNodeIds() : List.of();
+    return context.layouts().getLayout().getOwners(query.stripeIndex()).getNodeIds();
   }
 
   private void sendCopy(Request request) {

@@ -91,11 +91,7 @@ public final class FileReader {
   }
 
   private List<String> listSources(StoredFile file) {
-    List<Group> stripes = context.layouts().getLayout().stripes();
-    List<String> memberIds =
-        file.stripeIndex() < stripes.size()
-            ? stripes.get(file.stripeIndex()).getNodeIds()
-            : List.of();
+    List<String> memberIds = context.layouts().getLayout().getOwners(file.stripeIndex()).getNodeIds();
     List<String> nodeIds = new ArrayList<>(memberIds);
     Collections.rotate(nodeIds, readCount++);
     context.getTopology().getNodeIds(Role.STORAGE).stream()

@@ -238,7 +238,7 @@ public final class Publication {
   }
 
   private Group getStripe(StoredFile file) {
-    return getLayout().stripes().get(file.stripeIndex());
+    return getLayout().getOwners(file.stripeIndex());
   }
 
   private Layout getLayout() {

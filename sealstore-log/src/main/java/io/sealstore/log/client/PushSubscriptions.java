@@ -67,7 +67,7 @@ final class PushSubscriptions {
     if (!sourceNodeId.isEmpty()
         && !sourceNodeId.equals(nodeId)
         && environment.getNanoTime() >= nextSwitchNanos
-        && context.layouts().getLayout().stripes().get(stripeIndex).hasNode(nodeId)) {
+        && context.layouts().getLayout().getOwners(stripeIndex).hasNode(nodeId)) {
       // A switch itself misses a few pushes, which must not cause the next switch.
       nextSwitchNanos = environment.getNanoTime() + Timing.POLL_INTERVAL_NANOS;
       sourceNodeIds.set(stripeIndex, nodeId);
@@ -100,10 +100,13 @@ final class PushSubscriptions {
   }
 
   private void renewSubscriptions() {
+    List<Group> stripes = context.layouts().getLayout().stripes();
+    while (sourceNodeIds.size() > stripes.size()) {
+      sourceNodeIds.removeLast();
+    }
     if (!isActive) {
       return;
     }
-    List<Group> stripes = context.layouts().getLayout().stripes();
     for (int stripeIndex = 0; stripeIndex < stripes.size(); stripeIndex++) {
       List<String> memberIds = stripes.get(stripeIndex).getNodeIds();
       if (stripeIndex == sourceNodeIds.size()) {

@@ -181,7 +181,7 @@ final class AdminHandler {
     return keepsSize.test(layout.layoutServers(), next.layoutServers())
         && IntStream.range(0, layout.stripes().size())
             .allMatch(
-                index -> keepsSize.test(layout.stripes().get(index), next.stripes().get(index)));
+                index -> keepsSize.test(layout.stripes().get(index), next.getOwners(index)));
   }
 
   private Optional<String> findPendingBootstrapReason(Layout layout) {

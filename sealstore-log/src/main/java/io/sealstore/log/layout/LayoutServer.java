@@ -53,9 +53,9 @@ public final class LayoutServer {
     var detector = new FailureDetector(environment, cluster, monitor, progress, links, settings);
 
     var history = new MemberHistory(context, monitor, settings);
-    var classifier = new NodeClassifier(context, cluster, monitor, detector, links, history);
+    var budget = new DiskBudgetReporter(environment, cluster, monitor);
+    var classifier = new NodeClassifier(context, cluster, monitor, detector, links, history, budget::getCheckpointBytes);
     var diskPressure = new DiskPressureReporter(environment, cluster, monitor, classifier);
-    new DiskBudgetReporter(environment, cluster, monitor);
     new UpgradeFinalizer(environment, cluster, monitor, new TrimLeases(context, cluster));
     var epochLog = new EpochLog(context, cluster, monitor);
     var controller =

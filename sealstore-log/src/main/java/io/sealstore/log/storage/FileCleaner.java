@@ -85,13 +85,13 @@ final class FileCleaner {
   private List<StoredFile> listForeignFiles() {
     Layout layout = context.layouts().getLayout();
     return files.listCopies().stream()
-        .filter(file -> list.isLive(file) && file.stripeIndex() < layout.stripes().size())
+        .filter(list::isLive)
         .filter(file -> getStripe(file).members().size() > 2 * layout.tolerance())
         .filter(file -> !getStripe(file).hasNode(environment.getSelf().nodeId()))
         .toList();
   }
 
   private Group getStripe(StoredFile file) {
-    return context.layouts().getLayout().stripes().get(file.stripeIndex());
+    return context.layouts().getLayout().getOwners(file.stripeIndex());
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.log.storage;
 
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.storage.file.LocalFiles;
 import io.sealstore.protocol.log.StoredFile;
@@ -66,20 +67,20 @@ final class FileReadHandler {
   }
 
   private void handleInventoryRequest(Peer sender, InventoryRequest request) {
-    long epoch = context.layouts().getLayout().epoch();
+    Layout layout = context.layouts().getLayout();
     Environment environment = context.environment();
-    int stripeIndex = context.layouts().getLayout().findStripeIndex(environment.getSelf());
     // A member that is being repaired lacks some of its live files.
     long neededBytes =
         Stream.concat(list.getLiveFiles().files().stream(), files.streamAllFiles())
-            .filter(file -> file.stripeIndex() == stripeIndex && !list.isObsolete(file))
+            .filter(file -> layout.getOwners(file.stripeIndex()).isNamed(environment.getSelf()))
+            .filter(file -> !list.isObsolete(file))
             .distinct()
             .mapToLong(StoredFile::sizeBytes)
             .sum();
     sender.send(
         new Inventory(
             request.requestId(),
-            epoch,
+            layout.epoch(),
             environment.getSelf(),
             list.getAnchorOffset(),
             files.getTotalBytes() - neededBytes - uploads.getWaitingBytes(),

@@ -65,7 +65,7 @@ final class FileRepairer {
     stripeIndex = layout.findStripeIndex(environment.getSelf());
     missingFiles.clear();
     Stream.concat(list.getLiveFiles().files().stream(), files.listCopies().stream())
-        .filter(file -> file.stripeIndex() == stripeIndex)
+        .filter(file -> layout.getOwners(file.stripeIndex()).isNamed(environment.getSelf()))
         .filter(file -> !files.hasIntactCopy(file) && !list.isObsolete(file))
         .forEach(missingFiles::add);
     startDownloads();

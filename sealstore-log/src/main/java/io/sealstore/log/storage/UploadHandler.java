@@ -77,7 +77,7 @@ final class UploadHandler {
   private boolean isAcceptable(StoredFile file) {
     Layout layout = context.layouts().getLayout();
     return file.stripeIndex() >= 0
-        && layout.findStripeIndex(environment.getSelf()) == file.stripeIndex()
+        && layout.getOwners(file.stripeIndex()).isNamed(environment.getSelf())
         && !list.isObsolete(file);
   }
 

@@ -37,6 +37,9 @@ public record Layout(
   /** Only a restored log has positions above this. */
   public static final long MIN_RESTORED_POSITION = 1L << 53;
 
+  /** The storage nodes of earlier versions do not copy the files of a removed stripe. */
+  public static final int STRIPE_REMOVAL_VERSION = 5;
+
   /** Epoch 0: the state of a node that knows no layout. It names nobody. */
   public static final Layout NONE =
       new Layout(
@@ -128,6 +131,14 @@ public record Layout(
   /** Returns the replicas of an offset of this epoch. */
   public Group getStripe(long offset) {
     return stripes.get(getStripeIndex(offset, stripes.size()));
+  }
+
+  /**
+   * Returns the members that keep the entries and files with {@code stripeIndex}, which may be that
+   * of a removed stripe (rule 6). Epoch 0 has none.
+   */
+  public Group getOwners(int stripeIndex) {
+    return stripes.isEmpty() ? new Group(List.of()) : getStripe(stripeIndex);
   }
 
   /** Returns the index of the stripe that names exactly this incarnation, or -1. */

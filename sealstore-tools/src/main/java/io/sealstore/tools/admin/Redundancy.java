@@ -36,6 +36,10 @@ final class Redundancy {
    */
   static Optional<String> findDrainDeficit(ClusterConfig remaining, ClusterStatus status) {
     Layout layout = status.layout();
+    if (layout.stripes().size() > remaining.stripes()) {
+      return findProblem(status)
+          .or(() -> Optional.of("the log still has stripeCount=" + layout.stripes().size() + "; run 'sealstore reload'"));
+    }
     Set<Member> completeMembers = getCompleteMembers(status);
     List<String> remainingIds = remaining.toTopology().getNodeIds(Role.STORAGE);
     List<String> incompleteIds =

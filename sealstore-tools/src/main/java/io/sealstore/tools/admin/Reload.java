@@ -57,13 +57,14 @@ public final class Reload {
 
   static void checkChange(ClusterConfig config, ClusterStatus status) {
     Layout layout = status.layout();
-    if (config.stripes() < layout.stripes().size()) {
+    if (config.stripes() < layout.stripes().size()
+ && layout.clusterVersion() < Layout.STRIPE_REMOVAL_VERSION) {
       throw new IllegalArgumentException(
           "stripes="
               + config.stripes()
               + " is below the log's stripeCount="
               + layout.stripes().size()
-              + ", which cannot decrease");
+              + ", which can decrease only after 'sealstore upgrade finalize'");
     }
     Predicate<String> isConfigured = config.toSocketAddresses()::containsKey;
     // The layout server may have restarted with the new file, and then has no status of a member.

@@ -342,7 +342,7 @@ public final class LocalCluster {
       return saveConfig(topology.reshapeConfig(config));
     }
     throw new IllegalArgumentException(
-        "dir=%s holds a cluster with %s, not %s; the tolerance cannot change, stripes cannot decrease, and the base port can change only alone and while the cluster is stopped"
+        "dir=%s holds a cluster with %s, not %s; the tolerance cannot change, and the base port can change only alone and while the cluster is stopped"
             .formatted(directory, existing, topology));
   }
 

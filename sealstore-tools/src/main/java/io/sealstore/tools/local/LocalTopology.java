@@ -73,9 +73,7 @@ public record LocalTopology(
   }
 
   boolean canResizeTo(LocalTopology target) {
-    return target.basePort == basePort
-        && target.tolerance == tolerance
-        && target.stripeCount >= stripeCount;
+    return target.basePort == basePort && target.tolerance == tolerance;
   }
 
   public LocalTopology withBasePort(int port) {

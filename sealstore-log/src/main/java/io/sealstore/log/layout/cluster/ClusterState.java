@@ -17,6 +17,8 @@ import java.util.function.ToLongFunction;
 /**
  * All that a plan depends on, at one moment.
  *
+ * @param stripeCount that of the cluster file
+ * @param checkpointBytes the expected size of a checkpoint of all shards
  * @param eligibleNodes for each role, the nodes that a layout may name, in the order of preference
  * @param nodesById every node that the layout names or the next one may
  * @param isEpochStalled whether f+1 layout servers want to try another sequencer
@@ -26,6 +28,7 @@ import java.util.function.ToLongFunction;
 public record ClusterState(
     Layout layout,
     int stripeCount,
+    long checkpointBytes,
     Map<Role, List<Topology.Node>> eligibleNodes,
     Map<String, NodeState> nodesById,
     Set<String> unconfiguredIds,

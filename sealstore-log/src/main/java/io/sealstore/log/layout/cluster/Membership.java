@@ -13,6 +13,11 @@ public record Membership(Member sequencer, Group layoutServers, List<Group> stri
     return new Membership(layout.sequencer(), layout.layoutServers(), layout.stripes());
   }
 
+  /** Returns the successor of a stripe, or the group that takes over from a removed one. */
+  public Group getOwners(int stripeIndex) {
+    return stripes.get(Layout.getStripeIndex(stripeIndex, stripes.size()));
+  }
+
   public List<Member> getReplicas() {
     return stripes.stream().flatMap(stripe -> stripe.members().stream()).toList();
   }

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.detection;
 
+import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -29,6 +30,7 @@ public final class NodeClassifier {
   private final LinkMonitor links;
   private final SlowSequencerDetector slowSequencer;
   private final MemberHistory history;
+  private final LongSupplier checkpointBytes;
   private final DrainedNodes drainedNodes;
 
   /** The epoch whose sequencer an operator has asked to hand over, or -1. */
@@ -40,12 +42,14 @@ public final class NodeClassifier {
       NodeMonitor monitor,
       FailureDetector detector,
       LinkMonitor links,
-      MemberHistory history) {
+      MemberHistory history,
+      LongSupplier checkpointBytes) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
     this.links = links;
     this.history = history;
+    this.checkpointBytes = checkpointBytes;
     slowSequencer = new SlowSequencerDetector(context, cluster, monitor);
     drainedNodes = new DrainedNodes(context, cluster);
   }
@@ -72,6 +76,7 @@ public final class NodeClassifier {
     return new ClusterState(
         layout,
         cluster.getTopology().stripeCount(),
+        checkpointBytes.getAsLong(),
         cluster.getEligibleNodes(),
         nodesById,
         unconfiguredIds,

@@ -21,7 +21,9 @@ final class LayoutInvariants {
             && next.clusterVersion() >= layout.clusterVersion()
             && next.startOffset() >= layout.startOffset()
             && next.trimOffset() >= layout.trimOffset()
-            && next.stripes().size() >= Math.max(1, layout.stripes().size()),
+            && !next.stripes().isEmpty()
+            && (next.stripes().size() >= layout.stripes().size()
+                || layout.clusterVersion() >= Layout.STRIPE_REMOVAL_VERSION),
         "next=%s does not follow layout=%s",
         next,
         layout);

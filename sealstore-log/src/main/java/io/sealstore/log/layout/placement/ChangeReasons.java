@@ -31,6 +31,10 @@ final class ChangeReasons {
       changes.add("sequencer " + current.sequencer().nodeId() + " is slow");
       nextMembers.add(current.sequencer());
     }
+    for (int index = next.stripes().size(); index < current.stripes().size(); index++) {
+      changes.add("stripe " + index + " is removed");
+      nextMembers.addAll(current.stripes().get(index).members());
+    }
     current.getMembers().stream()
         .filter(member -> !nextMembers.contains(member))
         .forEach(member -> changes.add(describeRemoval(member)));

@@ -157,7 +157,7 @@ public final class Planner {
     return role == Role.LAYOUT
         ? Placement.placeGroups(List.of(layout.layoutServers()), 1, layout.tolerance(), candidates)
         : Placement.placeGroups(
-                layout.stripes(), state.stripeCount(), layout.tolerance(), candidates)
+                new StripeRemoval(state).listKeptStripes(), state.stripeCount(), layout.tolerance(), candidates)
             .filter(groups -> !groups.isEmpty());
   }
 
@@ -222,7 +222,7 @@ public final class Planner {
         .allMatch(index -> {
           Group stripe = layout.stripes().get(index);
           List<String> acceptingIds =
-              Stream.of(stripe, next.stripes().get(index))
+              Stream.of(stripe, next.getOwners(index))
                   .flatMap(group -> group.getNodeIds().stream())
                   .distinct()
                   .filter(nodeId ->

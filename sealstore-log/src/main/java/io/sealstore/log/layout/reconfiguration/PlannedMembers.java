@@ -136,7 +136,7 @@ final class PlannedMembers {
   /** Returns the current and the planned members of the stripe of {@code offset}. */
   Stream<String> listStripeNodeIds(long offset) {
     int index = Layout.getStripeIndex(offset, layout.stripes().size());
-    return Stream.of(layout.stripes().get(index), planned.stripes().get(index))
+    return Stream.of(layout.stripes().get(index), planned.getOwners(index))
         .flatMap(stripe -> stripe.getNodeIds().stream())
         .distinct();
   }

@@ -57,6 +57,10 @@ public final class DiskBudgetReporter {
     environment.scheduleRepeatedly(DetectionTiming.STALL_TIMEOUT_NANOS, this::updateBudget);
   }
 
+  public long getCheckpointBytes() {
+    return budget.checkpointBytes();
+  }
+
   private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
     Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
     if (node != null && heartbeat.health().reader().checkpointBytes() > 0) {

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.status;
 
+import io.sealstore.log.layout.placement.StripeRemoval;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.detection.LagDetector;
@@ -92,7 +93,7 @@ public final class StatusReporter {
       problems.addAll(DomainReporter.listProblems(cluster.getTopology()));
       problems.addAll(createClockReport().listProblems());
       addUnavailableGateways(problems);
-      addMissingStripes(layout, problems);
+      addStripeCountMismatch(planner, problems);
       addFullReaders(problems);
     } else {
       problems.add(
@@ -352,7 +353,8 @@ public final class StatusReporter {
     }
   }
 
-  private void addMissingStripes(Layout layout, List<Problem> problems) {
+  private void addStripeCountMismatch(Planner planner, List<Problem> problems) {
+    Layout layout = cluster.getLayout();
     int stripeCount = cluster.getTopology().stripeCount();
     if (layout.stripes().size() < stripeCount) {
       problems.add(
@@ -361,6 +363,14 @@ public final class StatusReporter {
                   .formatted(layout.stripes().size(), stripeCount),
               "Start %s spare storage nodes in distinct failure domains for each missing stripe."
                   .formatted(2 * layout.tolerance() + 1)));
+    } else if (layout.stripes().size() > stripeCount) {
+      problems.add(
+          new Problem(
+              "The log still has %s stripes, more than the configured stripeCount=%s."
+                  .formatted(layout.stripes().size(), stripeCount),
+              new StripeRemoval(planner.getState())
+                  .findRemedy()
+                  .orElse("Wait for the automatic epoch change.")));
     }
   }
 }
