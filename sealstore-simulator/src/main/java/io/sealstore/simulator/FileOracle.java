@@ -66,7 +66,8 @@ public final class FileOracle {
   public boolean hasAllCopies() {
     return liveFiles.files().stream()
         .allMatch(file ->
-            cluster.getLayout().getOwners(file.stripeIndex()).getNodeIds().stream().allMatch(nodeId -> canRead(cluster.getNode(nodeId), file)));
+            cluster.getLayout().getOwners(file.stripeIndex()).getNodeIds().stream()
+                .allMatch(nodeId -> canRead(cluster.getNode(nodeId), file)));
   }
 
   void observeSend(Transmission sent) {

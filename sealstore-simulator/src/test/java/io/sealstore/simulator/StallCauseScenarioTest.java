@@ -2,9 +2,11 @@ package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.LayoutMessage.Echo;
-import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LayoutMessage.EchoReply;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
@@ -21,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StallCauseScenarioTest {
   @AutoClose
   private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, 0));
+      SimulatedCluster.startCluster(/* seed= */ 1, createSpec());
 
   private final List<SteadyClient> clients =
       cluster.getNodes(Role.GATEWAY).stream()
@@ -39,16 +41,15 @@ class StallCauseScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsEpochWhileServingReadersAnswerNoRequest(boolean failsLinkTests) {
-    MessageRule rule =
+    MessageRule rule = holdRepliesOfReaders();
+    var _ =
         cluster
             .getNetwork()
             .holdMessages(sent ->
-                sent.senderId().startsWith("reader")
-                    && (sent.receiverId().startsWith("gateway")
-                        ? !(sent.message() instanceof ReaderProgress)
-                        : failsLinkTests
-                            && sent.receiverId().equals(sequencerId)
-                            && sent.message() instanceof Echo));
+                failsLinkTests
+                    && sent.senderId().startsWith("reader")
+                    && sent.receiverId().equals(sequencerId)
+                    && sent.message() instanceof Echo);
 
     cluster.runFor(Duration.ofSeconds(10));
 
@@ -60,8 +61,35 @@ class StallCauseScenarioTest {
     assertThat(cluster.getLayout().epoch()).isEqualTo(1);
   }
 
+  /** Its idle standby passes every link test. */
+  @Test
+  void keepsOverloadedSequencerThatAnswersLate() {
+    cluster.getSequencer().setCpuUtilization(90);
+    cluster
+        .getNetwork()
+        .holdMessages(sent -> sent.receiverId().equals(sequencerId))
+        .setDelay(Duration.ofMillis(300).toNanos());
+
+    for (int count = 0; count < 5; count++) {
+      stallReadersBriefly();
+    }
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsSequencerThatOneGatewayMissesWhileReadersAreSlow() {
+    var _ = cluster.getNetwork().blockLinks(List.of("gateway-0"), List.of(sequencerId));
+
+    for (int count = 0; count < 5; count++) {
+      stallReadersBriefly();
+    }
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+  }
+
   @ParameterizedTest
-  @ValueSource(classes = {GrantRequest.class, WatermarkRequest.class})
+  @ValueSource(classes = {BindRequest.class, WatermarkRequest.class})
   void replacesSequencerThatMissesRequestsOfGateways(Class<?> type) {
     var _ =
         cluster
@@ -83,6 +111,32 @@ class StallCauseScenarioTest {
                     && sent.message() instanceof Release);
 
     assertSequencerIsReplaced();
+  }
+
+  /** Gateways stage their batches, as they do on several hosts. */
+  private static ClusterSpec createSpec() {
+    ClusterSpec spec =
+        MessageCensus.createSpec(/* stripeCount= */ 1, /* shardCount= */ 1, /* gatewayCount= */ 5)
+            .withProductionSizes();
+    return spec.withSettings(
+        spec.settings().withStaging(StagingSettings.ofInterval(Duration.ofMillis(2).toNanos())));
+  }
+
+  private MessageRule holdRepliesOfReaders() {
+    return cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.senderId().startsWith("reader")
+                && sent.receiverId().startsWith("gateway")
+                && !(sent.message() instanceof ReaderProgress
+                    || sent.message() instanceof EchoReply));
+  }
+
+  private void stallReadersBriefly() {
+    MessageRule rule = holdRepliesOfReaders();
+    cluster.runFor(Duration.ofMillis(850));
+    rule.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   private void assertSequencerIsReplaced() {

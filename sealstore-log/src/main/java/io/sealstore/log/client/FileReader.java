@@ -3,7 +3,6 @@ package io.sealstore.log.client;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.Role;
-import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.FileMessage.FileData;
@@ -91,7 +90,8 @@ public final class FileReader {
   }
 
   private List<String> listSources(StoredFile file) {
-    List<String> memberIds = context.layouts().getLayout().getOwners(file.stripeIndex()).getNodeIds();
+    List<String> memberIds =
+        context.layouts().getLayout().getOwners(file.stripeIndex()).getNodeIds();
     List<String> nodeIds = new ArrayList<>(memberIds);
     Collections.rotate(nodeIds, readCount++);
     context.getTopology().getNodeIds(Role.STORAGE).stream()

@@ -157,6 +157,7 @@ public final class ReadBarrier {
 
   private BarrierTime time = BarrierTime.NONE;
   private long releasedOffset;
+  private long finishNanos;
 
   /** Starts rounds at least {@code roundIntervalNanos} apart. */
   public ReadBarrier(NodeContext context, long roundIntervalNanos, BatchSlots slots) {
@@ -178,9 +179,7 @@ public final class ReadBarrier {
     environment.addMessageHandler(Confirm.class, this::handleConfirm);
     environment.addFlushHandler(FlushStage.BARRIER_ROUNDS, this::startRoundIfDue);
     context.layouts().addListener(_ -> abandonRounds());
-    context
-        .health()
-        .addLogFailureCheck(() -> getRoundAgeNanos() >= DetectionTiming.STALL_TIMEOUT_NANOS);
+    context.health().addLogFailureCheck(this::isFailing);
   }
 
   /** Passes the last released offset to {@code callback}, or else runs {@code onTimeout}. */
@@ -203,6 +202,12 @@ public final class ReadBarrier {
   /** Returns how long the oldest round has been running, or 0. */
   public long getRoundAgeNanos() {
     return rounds.isEmpty() ? 0 : environment.getNanoTime() - rounds.getFirst().startNanos;
+  }
+
+  /** Slow rounds that keep finishing are no failure. */
+  private boolean isFailing() {
+    return Math.min(getRoundAgeNanos(), environment.getNanoTime() - finishNanos)
+        >= DetectionTiming.STALL_TIMEOUT_NANOS;
   }
 
   private void removeOldCallers() {
@@ -432,6 +437,7 @@ public final class ReadBarrier {
         && rounds.contains(round)) {
       time = computeTime(round);
       releasedOffset = round.watermark - 1;
+      finishNanos = environment.getEventNanoTime();
       preferredReplicaMask =
           round.clocks.hasAgreement() ? round.clocks.findClosestQuorumMask() : ALL_REPLICAS;
       // A new caller's round can reach the other stripe before the timer restarts the stalled one.

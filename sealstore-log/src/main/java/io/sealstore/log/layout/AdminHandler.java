@@ -180,8 +180,7 @@ final class AdminHandler {
             !group.hasNode(nodeId) || nextGroup.members().size() >= group.members().size();
     return keepsSize.test(layout.layoutServers(), next.layoutServers())
         && IntStream.range(0, layout.stripes().size())
-            .allMatch(
-                index -> keepsSize.test(layout.stripes().get(index), next.getOwners(index)));
+            .allMatch(index -> keepsSize.test(layout.stripes().get(index), next.getOwners(index)));
   }
 
   private Optional<String> findPendingBootstrapReason(Layout layout) {

@@ -54,7 +54,9 @@ public final class LayoutServer {
 
     var history = new MemberHistory(context, monitor, settings);
     var budget = new DiskBudgetReporter(environment, cluster, monitor);
-    var classifier = new NodeClassifier(context, cluster, monitor, detector, links, history, budget::getCheckpointBytes);
+    var classifier =
+        new NodeClassifier(
+            context, cluster, monitor, detector, links, history, budget::getCheckpointBytes);
     var diskPressure = new DiskPressureReporter(environment, cluster, monitor, classifier);
     new UpgradeFinalizer(environment, cluster, monitor, new TrimLeases(context, cluster));
     var epochLog = new EpochLog(context, cluster, monitor);

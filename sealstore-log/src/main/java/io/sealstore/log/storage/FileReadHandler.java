@@ -1,8 +1,8 @@
 package io.sealstore.log.storage;
 
-import io.sealstore.protocol.log.Layout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.storage.file.LocalFiles;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.FileMessage.FileData;

@@ -38,7 +38,11 @@ final class Redundancy {
     Layout layout = status.layout();
     if (layout.stripes().size() > remaining.stripes()) {
       return findProblem(status)
-          .or(() -> Optional.of("the log still has stripeCount=" + layout.stripes().size() + "; run 'sealstore reload'"));
+          .or(() ->
+              Optional.of(
+                  "the log still has stripeCount="
+                      + layout.stripes().size()
+                      + "; run 'sealstore reload'"));
     }
     Set<Member> completeMembers = getCompleteMembers(status);
     List<String> remainingIds = remaining.toTopology().getNodeIds(Role.STORAGE);

@@ -58,7 +58,7 @@ public final class Reload {
   static void checkChange(ClusterConfig config, ClusterStatus status) {
     Layout layout = status.layout();
     if (config.stripes() < layout.stripes().size()
- && layout.clusterVersion() < Layout.STRIPE_REMOVAL_VERSION) {
+        && layout.clusterVersion() < Layout.STRIPE_REMOVAL_VERSION) {
       throw new IllegalArgumentException(
           "stripes="
               + config.stripes()

@@ -34,7 +34,10 @@ public final class LinkMonitor {
    * {@code silenceStartsNanos} tells since when each link is silent while both its nodes are up.
    */
   private record Report(
-      long receivedNanos, List<String> unreachableIds, Map<String, Long> silenceStartsNanos) {}
+      long receivedNanos,
+      List<String> unreachableIds,
+      List<String> silentIds,
+      Map<String, Long> silenceStartsNanos) {}
 
   private final String selfId;
   private final ClusterView cluster;
@@ -104,7 +107,8 @@ public final class LinkMonitor {
               : previous.silenceStartsNanos().getOrDefault(otherId, nowNanos));
     }
     reportsByNodeId.put(
-        report.nodeId(), new Report(nowNanos, report.unreachableIds(), silenceStartsNanos));
+        report.nodeId(),
+        new Report(nowNanos, report.unreachableIds(), report.silentIds(), silenceStartsNanos));
     connectivity = null;
   }
 
@@ -149,11 +153,12 @@ public final class LinkMonitor {
     return getConnectivity().countConnectedGateways(sequencerId);
   }
 
+  /** A link whose answers are only late counts as working, because load would follow the role. */
   Connectivity getConnectivity() {
     if (connectivity == null) {
       var created = new Connectivity(cluster, monitor);
       reportsByNodeId.forEach((nodeId, report) ->
-          report.unreachableIds().forEach(otherId -> created.addCutLink(nodeId, otherId)));
+          report.silentIds().forEach(otherId -> created.addCutLink(nodeId, otherId)));
       connectivity = created;
     }
     return connectivity;

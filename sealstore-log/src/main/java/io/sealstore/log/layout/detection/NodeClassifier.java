@@ -1,6 +1,5 @@
 package io.sealstore.log.layout.detection;
 
-import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Turns this layout server's observations and its operators' requests into a {@link ClusterState}.

@@ -2,6 +2,7 @@ package io.sealstore.log.layout.detection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +71,8 @@ public final class ProgressMonitor {
   /** Like {@link #explainedNanos}, without busy disks as a cause. */
   private long diskWaitStartNanos;
 
-  /** The last time at which the log served every node. */
-  private long responsiveNanos;
+  /** Since when the log has failed each node without interruption, during this stall. */
+  private final Map<String, Long> failureStartNanosByNode = new HashMap<>();
 
   private long epochStartNanos;
   private boolean shouldEndEpoch;
@@ -169,10 +171,10 @@ public final class ProgressMonitor {
         && nowNanos - Math.max(diskWaitStartNanos, epochStartNanos) < MAX_DISK_WAIT_NANOS) {
       explainedNanos = nowNanos;
     }
-    boolean isLogFailing = isStalled && (isLogStalled() || !isLogResponsive());
-    if (!isLogFailing) {
-      responsiveNanos = nowNanos;
-    }
+    Set<String> failedIds = isStalled ? listNodesFailedByLog() : Set.of();
+    failureStartNanosByNode.keySet().retainAll(failedIds);
+    failedIds.forEach(nodeId -> failureStartNanosByNode.putIfAbsent(nodeId, nowNanos));
+    boolean isLogFailing = !failedIds.isEmpty();
     links.requestTests(isStalled ? stalledGatewayIds : listUnavailableGatewayIds(), isLogFailing);
     boolean canImprove = isLogFailing && hasBetterSequencer();
     isMoveExpected = canImprove && getStallNanos(progressNanos) < settings.stallTimeoutNanos();
@@ -192,15 +194,18 @@ public final class ProgressMonitor {
     return unreleasedHeartbeatCount > INTERVALS_UNTIL_STALL;
   }
 
-  private boolean isLogResponsive() {
+  private Set<String> listNodesFailedByLog() {
     return cluster.getTopology().nodes().stream()
         .map(Topology.Node::id)
         .filter(monitor::isUp)
-        .allMatch(nodeId -> monitor.getHealth(nodeId).isLogResponsive());
+        .filter(nodeId -> isLogStalled() || !monitor.getHealth(nodeId).isLogResponsive())
+        .collect(toSet());
   }
 
   private boolean hasTimedOut(long startNanos, long timeoutNanos) {
-    return getStallNanos(Math.max(startNanos, Math.max(responsiveNanos, epochStartNanos)))
+    long failureStartNanos =
+        failureStartNanosByNode.values().stream().reduce(clock.getNanoTime(), Math::min);
+    return getStallNanos(Math.max(startNanos, Math.max(failureStartNanos, epochStartNanos)))
         >= Backoff.ofDoublings(timeoutNanos, MAX_TIMEOUT_DOUBLINGS).getDelayNanos(endedEpochCount);
   }
 
@@ -211,10 +216,12 @@ public final class ProgressMonitor {
         + INTERVALS_UNTIL_STALL * settings.heartbeatIntervalNanos();
   }
 
+  /** In a busy cluster some test always fails, so the cut links must explain the stall of most. */
   private boolean hasBetterSequencer() {
     long currentCount = links.countConnectedGateways(cluster.getLayout().sequencer().nodeId());
-    return monitor.listLiveNodeIds(Role.SEQUENCER).stream()
-        .anyMatch(nodeId -> links.countConnectedGateways(nodeId) > currentCount);
+    return 2 * currentCount <= workingGatewayIds.size() + stalledGatewayIds.size()
+        && monitor.listLiveNodeIds(Role.SEQUENCER).stream()
+            .anyMatch(nodeId -> links.countConnectedGateways(nodeId) > currentCount);
   }
 
   private boolean hasQuorumsWithout(Predicate<Health> isImpaired) {

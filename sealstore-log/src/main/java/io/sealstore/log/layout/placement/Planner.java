@@ -157,7 +157,10 @@ public final class Planner {
     return role == Role.LAYOUT
         ? Placement.placeGroups(List.of(layout.layoutServers()), 1, layout.tolerance(), candidates)
         : Placement.placeGroups(
-                new StripeRemoval(state).listKeptStripes(), state.stripeCount(), layout.tolerance(), candidates)
+                new StripeRemoval(state).listKeptStripes(),
+                state.stripeCount(),
+                layout.tolerance(),
+                candidates)
             .filter(groups -> !groups.isEmpty());
   }
 

@@ -2,10 +2,10 @@ package io.sealstore.log.layout.placement;
 
 import io.sealstore.log.layout.cluster.ClusterState;
 import io.sealstore.log.layout.cluster.Membership;
-import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.sealstore.log.layout.status;
 
-import io.sealstore.log.layout.placement.StripeRemoval;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.detection.LagDetector;
@@ -9,6 +8,7 @@ import io.sealstore.log.layout.detection.NodeClassifier;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.detection.ProgressMonitor;
 import io.sealstore.log.layout.placement.Planner;
+import io.sealstore.log.layout.placement.StripeRemoval;
 import io.sealstore.log.layout.reconfiguration.EpochLog;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
