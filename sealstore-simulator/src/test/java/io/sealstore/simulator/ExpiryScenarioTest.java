@@ -10,6 +10,7 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
@@ -23,13 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 13: records and idempotency keys expire on time, whatever one clock says. */
 class ExpiryScenarioTest {
@@ -94,25 +95,13 @@ class ExpiryScenarioTest {
   }
 
   /** One round at a time would take 30 commits of at least 50 ms each. */
-  @Test
-  void purgesBacklogWithoutWaitingForEachCommit() {
-    // These round trips can exceed the hole timeout, so some runs repeat several appends.
-    long[] latenessMillis =
-        LongStream.rangeClosed(1, 5).map(this::measureBacklogLateness).sorted().toArray();
-
-    assertThat(latenessMillis[0]).isNotNegative();
-    assertThat(latenessMillis[2]).isLessThanOrEqualTo(MAX_LATENESS.toMillis());
-    assertThat(latenessMillis[4]).isLessThanOrEqualTo(2 * MAX_LATENESS.toMillis());
-  }
-
-  private long measureBacklogLateness(long seed) {
-    if (cluster != null) {
-      cluster.close();
-    }
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void purgesBacklogWithoutWaitingForEachCommit(long seed) {
     ClusterSpec spec =
         new ClusterSpec(
             ClusterSpec.of(1, 1, 1, 0).topology(),
-            NodeSettings.DEFAULT,
+            NodeSettings.DEFAULT.withStaging(StagingSettings.ofInterval(MILLISECONDS.toNanos(2))),
             MILLISECONDS.toNanos(10),
             MILLISECONDS.toNanos(1));
     cluster = SimulatedCluster.startCluster(seed, spec);
@@ -130,7 +119,9 @@ class ExpiryScenarioTest {
     cluster.pollUntil(
         "all records are purged",
         () -> !cluster.getVerdictOracle().getExpiryOracle().hasRecordExpiringBy(expiryMillis));
-    return cluster.getSimulation().getWallClockMillis() - expiryMillis;
+
+    assertThat(cluster.getSimulation().getWallClockMillis() - expiryMillis)
+        .isBetween(0L, MAX_LATENESS.toMillis());
   }
 
   @Test
