@@ -1,10 +1,12 @@
 """Measures checkpoint bytes per commit, a restart of all nodes under load, and an empty reader.
 
 onsale runs at 70 percent of the cluster's capacity. The times of the restart count from SIGKILL.
-`--bench-options "--scale 3"` has three times the records.
+`--bench-options "--scale 3"` has three times the records. Each storage node needs about 15 GB of disk
+per unit of scale, so on a smaller disk add `--local-options "--tolerance 0 --reader-replicas 2"`.
 """
 
 import os
+import re
 import shutil
 import signal
 import statistics
@@ -16,6 +18,7 @@ from .workload import find_longest_gap, format_outcomes, start_below_capacity, w
 POLL_INTERVAL_SECONDS = 0.1
 FULL_RATE_FRACTION = 0.9
 FULL_RATE_SECONDS = 3
+LOAD_TIMEOUT_SECONDS = 300
 
 
 def add_arguments(parser):
@@ -46,6 +49,29 @@ def find_full_rate_second(commit_counts, from_second, full_rate):
     return None
 
 
+def print_phases(cluster, node):
+    """Prints when the last start of `node` finished each phase."""
+    log = (cluster.directory / "logs" / f"{node['id']}.log").read_text()
+    last_start = log[log.rindex("Started member=") :]
+    phases = re.findall(r"Finished phase=(\w+) after elapsedMillis=(\d+)", last_start)
+    uptime_millis = re.search(r"uptimeMillis=(\d+)", last_start)
+    log_bytes = [int(text) for text in re.findall(r"phase=(?:tables|replay) .* logBytes=(\d+)", last_start)]
+    if uptime_millis:
+        print(
+            f"  {node['id']}: JVM {int(uptime_millis[1]) / 1000:.1f} s, then",
+            ", ".join(f"{phase} at {int(millis) / 1000:.1f} s" for phase, millis in phases),
+            f"with {(log_bytes[-1] - log_bytes[0]) / 1e9:.1f} GB of log" if log_bytes else "",
+        )
+
+
+def wait_for_metric(node, name, expected_value):
+    deadline = time.monotonic() + LOAD_TIMEOUT_SECONDS
+    while fetch_metric(node, name) != expected_value:
+        if time.monotonic() > deadline:
+            raise SystemExit(f"{name} of node={node['id']} is not {expected_value} after {LOAD_TIMEOUT_SECONDS} s")
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
 def measure_restart(cluster, arguments):
     kill_second = arguments.seconds_before
     nodes = cluster.fetch_status()["nodes"]
@@ -69,6 +95,8 @@ def measure_restart(cluster, arguments):
         f"all nodes killed: first commit after {gap['durationMillis'] / 1000:.1f} s, full rate",
         "not reached" if second is None else f"after {second - kill_second} s",
     )
+    for reader in readers:
+        print_phases(cluster, reader)
     print(format_outcomes(report))
 
 
@@ -78,16 +106,15 @@ def measure_empty_reader(cluster):
     shutil.rmtree(cluster.directory / "data" / reader["id"], ignore_errors=True)
     start_time = time.monotonic()
     cluster.start_nodes()
-    while not fetch_metric(reader, "reader_serving"):
-        time.sleep(POLL_INTERVAL_SECONDS)
+    wait_for_metric(reader, "reader_serving", 1)
     serving_seconds = time.monotonic() - start_time
-    while fetch_metric(reader, "reader_loading"):
-        time.sleep(POLL_INTERVAL_SECONDS)
+    wait_for_metric(reader, "reader_loading", 0)
     print(
         f"reader with an empty disk: serves after {serving_seconds:.1f} s,"
         f" loaded after {time.monotonic() - start_time:.1f} s,"
         f" {fetch_metric(reader, 'replay_records_total'):.0f} transactions replayed"
     )
+    print_phases(cluster, reader)
 
 
 def run_benchmark(cluster, arguments):
