@@ -32,11 +32,15 @@ public final class LogTailer {
 
   private static final int MAX_FETCH_OFFSETS = 1024;
 
+  /** The fetches of each stripe that are in flight. New entries queue behind their replies. */
+  private static final int MAX_FETCH_COUNT = 6;
+
   /**
    * The replies of each stripe that are requested or buffered ahead of the next offset. The window
-   * slides with delivery, so that the link and the listener work at the same time.
+   * slides with delivery, so that the link and the listener work at the same time. It is larger
+   * than what is in flight, because it waits for one more round trip after a truncated reply.
    */
-  private static final int WINDOW_FETCH_COUNT = 6;
+  private static final int WINDOW_FETCH_COUNT = 2 * MAX_FETCH_COUNT;
 
   private static final int MAX_STEP_BYTES = 256 << 10;
   private static final int STEP_BYTES_PER_OFFSET = 64;
@@ -219,7 +223,7 @@ public final class LogTailer {
         offset++) {
       int stripeIndex = Layout.getStripeIndex(offset, stripeCount);
       long firstOffset = offset;
-      while (countFetches(stripeIndex) < WINDOW_FETCH_COUNT) {
+      while (countFetches(stripeIndex) < MAX_FETCH_COUNT) {
         while (firstOffset < windowEndOffset && !isMissing(epoch, firstOffset)) {
           firstOffset += stripeCount;
         }
