@@ -10,6 +10,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Restores to a time, and retention, under clock jumps](decisions/backup-under-clock-jumps.md)
 - [Backup and restore](decisions/backup.md)
 - [Change feed](decisions/change-feed.md)
+- [Named feeds](decisions/named-feeds.md)
 - [Checking log time and deadline keys](decisions/checking-log-time.md)
 - [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [Checkpoints, trim and restore](decisions/checkpoints.md)

@@ -171,3 +171,22 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="SealstoreNoLayoutServer", job="parking"}', value: 1}
+  - name: a named feed falls behind, and is overtaken
+    interval: 30s
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 1x30
+      - series: 'sealstore_feed_retention_used_percent{job="tickets", instance="a"}'
+        values: 0+5x20 100x9
+      - series: 'sealstore_feed_overtaken{job="tickets", instance="a"}'
+        values: 0x20 1x9
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="SealstoreFeedBehind"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="SealstoreFeedBehind"}', value: 1}
+          - {labels: '{alertname="SealstoreFeedOvertaken"}', value: 1}

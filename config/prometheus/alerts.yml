@@ -106,6 +106,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The state of {{ $labels.instance }} differs from that of the log. Run 'sealstore log verify'."
+      - alert: SealstoreFeedBehind
+        expr: max by (job) (sealstore_feed_retention_used_percent) >= 50
+        labels: {severity: warning}
+        annotations:
+          summary: "A named feed of {{ $labels.job }} has used half of its retention or disk space. Run 'sealstore feed list'."
+      - alert: SealstoreFeedOvertaken
+        expr: max by (job) (sealstore_feed_overtaken) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A named feed of {{ $labels.job }} has lost changes. Run 'sealstore feed list'."
       - alert: SealstoreCertificateExpiring
         expr: sealstore_tls_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

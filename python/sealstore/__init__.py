@@ -2,14 +2,18 @@
 
 from ._client import Client
 from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
+from ._feeds import ChangePage, CommittedTransaction, NamedFeed
 from ._tracing import use_trace_id
 from ._transaction import Transaction
 from ._values import IdempotencyKey, Key, Record, Result
 
 __all__ = [
+    "ChangePage",
     "Client",
+    "CommittedTransaction",
     "IdempotencyKey",
     "Key",
+    "NamedFeed",
     "NotAppliedError",
     "OutcomeUnknownError",
     "Record",

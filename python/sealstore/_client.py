@@ -7,6 +7,7 @@ from pathlib import Path
 
 from ._commits import Call, DeadlineCall, resolve_outcome
 from ._errors import NotAppliedError, OutcomeUnknownError
+from ._feeds import NamedFeed
 from ._gateways import Deadline, Gateways, create_tls_context
 from ._reads import MAX_PAGE_SIZE, ReadSender, encode_range, read_records, scan_records
 from ._repeats import LifetimeCall, RequestHistories
@@ -164,6 +165,10 @@ class Client:
             if isinstance(cause, NotAppliedError) and cause.reason == "invalid_request" and "transactionId=" in cause.message:
                 raise ValueError(cause.message) from None
             raise
+
+    def open_named_feed(self, name: str) -> NamedFeed:
+        """Returns the feed that `sealstore feed create` has named. Its first call fails if there is none."""
+        return NamedFeed(name, self._create_read_sender)
 
     def _create_read_sender(self) -> ReadSender:
         return partial(self._gateways.send_request, deadline=Deadline(self._timeout_seconds))

@@ -6,6 +6,7 @@ import { Deadline } from "./deadline.js";
 import { type ChangeFeedOptions, type ChangePage, readChanges } from "./feed.js";
 import { Gateway } from "./gateway.js";
 import { Gateways, type RequestBody } from "./gateways.js";
+import { NamedFeed } from "./named-feed.js";
 import {
   encodeRange,
   getLimit,
@@ -133,16 +134,20 @@ export class Client {
 
   /** Yields the committed transactions in log order, and an empty page about once a second. */
   async *readChanges(options: ChangeFeedOptions = {}): AsyncGenerator<ChangePage> {
-    checkOptions(options, "after", "tables");
-    const { after, tables = [] } = options;
+    checkOptions(options, "after", "tables", "partitionPrefix");
     const { position, logId } =
-      after ?? (await this.#createReadSender()<{ position: string; logId: string }>("position", {}));
+      options.after ?? (await this.#createReadSender()<{ position: string; logId: string }>("position", {}));
     yield* readChanges(
       this.#gateways,
       { position: BigInt(position), logId: BigInt(logId) },
-      tables,
+      options,
       this.#timeoutMillis,
     );
+  }
+
+  /** Returns the feed that `sealstore feed create` has named. Its first call fails if there is none. */
+  openNamedFeed(name: string): NamedFeed {
+    return new NamedFeed(name, () => this.#createReadSender());
   }
 
   #createReadSender(): ReadSender {

@@ -21,6 +21,8 @@ export interface ChangeFeedOptions {
   after?: { position: bigint; logId: bigint };
   /** By default, all tables. */
   tables?: readonly string[];
+  /** The start of the selected partition keys. By default, all. */
+  partitionPrefix?: string;
 }
 
 export interface CommittedTransaction {
@@ -42,7 +44,7 @@ export interface ChangePage {
   logTime?: Date;
 }
 
-interface ChangeEvent {
+export interface ChangeEvent {
   position: string;
   commitTimeMillis?: string;
   puts: JsonPut[];
@@ -55,7 +57,7 @@ interface ChangeEvent {
 export async function* readChanges(
   gateways: Gateways,
   start: NonNullable<ChangeFeedOptions["after"]>,
-  tables: readonly string[],
+  { tables = [], partitionPrefix }: ChangeFeedOptions,
   timeoutMillis: number,
 ): AsyncGenerator<ChangePage> {
   for (let after = start; ;) {
@@ -65,6 +67,9 @@ export async function* readChanges(
       ["progress", "true"],
       ...tables.map((table): [string, string] => ["table", table]),
     ]);
+    if (partitionPrefix) {
+      parameters.append("partitionPrefix", partitionPrefix);
+    }
     const { pages, firstPage } = await gateways.repeatExchange(async (gateway, silenceMillis) => {
       const pages = streamPages(gateway, `/v1/changes?${parameters}`, silenceMillis);
       return { pages, firstPage: (await pages.next()).value };
@@ -126,7 +131,7 @@ async function* splitLines(chunks: AsyncIterable<string>): AsyncGenerator<string
   }
 }
 
-function decodeEvent(event: ChangeEvent): CommittedTransaction {
+export function decodeEvent(event: ChangeEvent): CommittedTransaction {
   return {
     position: BigInt(event.position),
     commitTime: decodeTime(event.commitTimeMillis),

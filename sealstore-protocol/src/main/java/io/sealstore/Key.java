@@ -177,6 +177,14 @@ public final class Key implements Comparable<Key> {
     return Arrays.equals(bytes, nameOffset, endOffset, prefix, 0, prefix.length);
   }
 
+  /** Internal. Returns whether the partition key of the encoded key starts with {@code prefix}. */
+  public static boolean hasPartitionPrefix(byte[] bytes, int keyOffset, byte[] prefix) {
+    int startOffset = keyOffset + HEADER_BYTES + bytes[keyOffset];
+    int endOffset =
+        Math.min(startOffset + prefix.length, keyOffset + readPrefixSize(bytes, keyOffset));
+    return Arrays.equals(bytes, startOffset, endOffset, prefix, 0, prefix.length);
+  }
+
   /** Internal. Returns whether the encoded key is a record or a counter of a reserved table. */
   public static boolean isInSystemTable(byte[] bytes, int keyOffset) {
     return bytes[findTableName(bytes, keyOffset)] == SYSTEM_TABLE_PREFIX;

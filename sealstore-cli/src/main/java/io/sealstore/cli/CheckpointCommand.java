@@ -1,6 +1,7 @@
 package io.sealstore.cli;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.TrimReport;
 import io.sealstore.transport.security.Access;
@@ -31,16 +32,29 @@ final class CheckpointCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
-      long trimOffset = admin.runCheckpoint(Duration.ofSeconds(timeoutSeconds));
+      CheckpointReply reply = admin.runCheckpoint(Duration.ofSeconds(timeoutSeconds));
+      long trimOffset = reply.trimOffset();
       TrimReport report = TrimReport.fetchReport(admin, trimOffset);
       List<String> nodeIds = report.untrimmedNodeIds();
       String text = "Checkpointed, and trimmed the log below offset " + trimOffset + ".";
+      if (!reply.feedNames().isEmpty()) {
+        text +=
+            " The feeds=%s hold the log above it, so values that were deleted there are not erased."
+                .formatted(reply.feedNames());
+      }
       if (!nodeIds.isEmpty()) {
         text +=
             " The storage nodes=" + nodeIds + " may still hold those entries, or replaced files.";
       }
       output.printResult(
-          Map.of("trimPosition", Position.pack(trimOffset, 0), "untrimmedNodes", nodeIds), text);
+          Map.of(
+              "trimPosition",
+              Position.pack(trimOffset, 0),
+              "untrimmedNodes",
+              nodeIds,
+              "holdingFeeds",
+              reply.feedNames()),
+          text);
       return report.hasUntrimmedReplica() ? UNTRIMMED_REPLICA_EXIT_CODE : ExitCode.OK;
     }
   }

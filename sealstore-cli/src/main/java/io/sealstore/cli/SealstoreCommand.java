@@ -63,6 +63,7 @@ public final class SealstoreCommand implements IVersionProvider {
           RecordCommands.Delete.class,
           RecordCommands.Scan.class,
           TableCommand.class,
+          FeedCommand.class,
           CheckpointCommand.class,
           BackupCommands.Create.class,
           BackupCommands.Verify.class,

@@ -2,6 +2,7 @@ package io.sealstore.cli;
 
 import io.sealstore.Position;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.FeedReport;
 import io.sealstore.tools.admin.StatusReport;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
@@ -38,7 +39,7 @@ final class StatusCommand implements Callable<Integer> {
       if (shouldWait) {
         admin.waitUntilHealthy(timeout.getTimeout());
       }
-      StatusReport report = admin.fetchStatus();
+      StatusReport report = admin.fetchStatusWithFeeds();
       output.printResult(report, formatReport(report));
       return shouldCheck && !report.isHealthy() ? UNHEALTHY_EXIT_CODE : ExitCode.OK;
     }
@@ -55,6 +56,10 @@ final class StatusCommand implements Callable<Integer> {
       lines.add("Sequencer:         " + report.sequencer());
       lines.add("Released offset:   " + Position.getOffset(report.releasedPosition()));
       lines.add("Trim offset:       " + Position.getOffset(report.trimPosition()));
+    }
+    FeedReport feeds = report.namedFeeds();
+    if (feeds != null && !feeds.feeds().isEmpty()) {
+      lines.add("Named feeds:       " + feeds.feeds().size() + ". " + feeds.describeLimit());
     }
     if (report.getStatusPageUrl() != null) {
       lines.add("Status page:       " + report.getStatusPageUrl());

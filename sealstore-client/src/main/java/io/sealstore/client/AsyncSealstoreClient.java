@@ -1,7 +1,10 @@
 package io.sealstore.client;
 
+import io.sealstore.ChangeFilter;
+import io.sealstore.FeedDefinition;
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.StoredFeed;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -161,8 +164,23 @@ public interface AsyncSealstoreClient {
    * Reads a page that ends with the log entry of {@code through} or earlier, so that adjacent
    * ranges can be read in parallel.
    */
+  default CompletableFuture<ChangePage> readChanges(
+      TransactionOptions options, Position after, Position through, Set<String> tables) {
+    return readChanges(options, after, through, ChangeFilter.ofTables(tables));
+  }
+
+  /** Like {@link #readChanges(TransactionOptions, Position, Position, Set)}, with any filter. */
   CompletableFuture<ChangePage> readChanges(
-      TransactionOptions options, Position after, Position through, Set<String> tables);
+      TransactionOptions options, Position after, Position through, ChangeFilter filter);
+
+  /**
+   * Returns the named feed {@code name}, or fails with {@code INVALID_REQUEST} if there is none.
+   */
+  CompletableFuture<StoredFeed> fetchFeed(TransactionOptions options, String name);
+
+  /** See {@link NamedFeed#acknowledge(Position)}. */
+  CompletableFuture<StoredFeed> acknowledgeFeed(
+      TransactionOptions options, FeedDefinition feed, Position position);
 
   /** See {@link SealstoreClient#fetchLatestPosition}. */
   CompletableFuture<Position> fetchLatestPosition(TransactionOptions options);

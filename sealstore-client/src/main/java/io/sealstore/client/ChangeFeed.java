@@ -2,12 +2,12 @@ package io.sealstore.client;
 
 import static io.sealstore.client.BlockingCalls.awaitCall;
 
+import io.sealstore.ChangeFilter;
 import io.sealstore.Position;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,7 +24,7 @@ public final class ChangeFeed {
 
   private final AsyncSealstoreClient client;
   private final TransactionOptions options;
-  private final Set<String> tables;
+  private final ChangeFilter filter;
 
   /**
    * Adjacent ranges, of which the first starts at {@code position}. They end before the last known
@@ -41,7 +41,10 @@ public final class ChangeFeed {
   private long rangeOffsetCount = 1;
 
   ChangeFeed(
-      AsyncSealstoreClient client, TransactionOptions options, Position after, Set<String> tables) {
+      AsyncSealstoreClient client,
+      TransactionOptions options,
+      Position after,
+      ChangeFilter filter) {
     // Position 0 starts any log, and no other log accepts a position of a restored one.
     this(
         client,
@@ -50,7 +53,7 @@ public final class ChangeFeed {
         after.value() != 0 && after.value() < Layout.MIN_RESTORED_POSITION
             ? client.getLogId()
             : LogIds.NONE,
-        tables);
+        filter);
   }
 
   ChangeFeed(
@@ -58,12 +61,12 @@ public final class ChangeFeed {
       TransactionOptions options,
       Position after,
       long logId,
-      Set<String> tables) {
+      ChangeFilter filter) {
     this.client = client;
     this.options = options;
     this.position = after;
     this.logId = logId;
-    this.tables = Set.copyOf(tables);
+    this.filter = filter;
   }
 
   /** Returns the position through which {@link #readPage} has returned every change. */
@@ -129,6 +132,6 @@ public final class ChangeFeed {
   }
 
   private PendingRead startRead(Position after, Position through) {
-    return new PendingRead(through, client.readChanges(options, after, through, tables));
+    return new PendingRead(through, client.readChanges(options, after, through, filter));
   }
 }

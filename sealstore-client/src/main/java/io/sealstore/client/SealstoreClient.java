@@ -3,6 +3,7 @@ package io.sealstore.client;
 import static io.sealstore.client.BlockingCalls.awaitCall;
 import static io.sealstore.client.BlockingCalls.awaitCallRunningTasks;
 
+import io.sealstore.ChangeFilter;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.internal.transaction.BlockingStage;
@@ -252,7 +253,13 @@ public final class SealstoreClient implements AutoCloseable {
    * @param tables the tables whose records and counters are selected, or none to select all
    */
   public ChangeFeed openChangeFeed(TransactionOptions options, Position after, Set<String> tables) {
-    return new ChangeFeed(client, options, after, tables);
+    return openChangeFeed(options, after, ChangeFilter.ofTables(tables));
+  }
+
+  /** Like {@link #openChangeFeed(TransactionOptions, Position, Set)}, with any filter. */
+  public ChangeFeed openChangeFeed(
+      TransactionOptions options, Position after, ChangeFilter filter) {
+    return new ChangeFeed(client, options, after, filter);
   }
 
   /**
@@ -261,7 +268,26 @@ public final class SealstoreClient implements AutoCloseable {
    */
   public ChangeFeed openChangeFeed(
       TransactionOptions options, Position after, long logId, Set<String> tables) {
-    return new ChangeFeed(client.createClientForLog(logId), options, after, LogIds.NONE, tables);
+    return new ChangeFeed(
+        client.createClientForLog(logId),
+        options,
+        after,
+        LogIds.NONE,
+        ChangeFilter.ofTables(tables));
+  }
+
+  /** Calls {@link #openNamedFeed(TransactionOptions, String)} with the default options. */
+  public NamedFeed openNamedFeed(String name) {
+    return openNamedFeed(TransactionOptions.DEFAULT, name);
+  }
+
+  /**
+   * Returns the feed that {@code sealstore feed create} has named, after its last acknowledgement.
+   *
+   * @throws NotAppliedException with {@code INVALID_REQUEST} if there is no such feed
+   */
+  public NamedFeed openNamedFeed(TransactionOptions options, String name) {
+    return new NamedFeed(client, options, awaitCall(() -> client.fetchFeed(options, name)));
   }
 
   /** Returns a position that is at or above that of every commit acknowledged before the call. */

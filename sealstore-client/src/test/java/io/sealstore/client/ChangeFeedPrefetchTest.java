@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.ChangeFilter;
 import io.sealstore.Position;
 import io.sealstore.protocol.log.LogIds;
 import java.lang.reflect.Proxy;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a subscriber gets after a break, from a log whose pages have one entry each. */
 class ChangeFeedPrefetchTest {
+  private static final ChangeFilter ALL_TABLES = ChangeFilter.ofTables(Set.of());
+
   private final AsyncSealstoreClient client =
       (AsyncSealstoreClient)
           Proxy.newProxyInstance(
@@ -27,7 +30,7 @@ class ChangeFeedPrefetchTest {
                       ? (Object) this.logId
                       : readChanges((Position) arguments[1]));
   private final ChangeFeed feed =
-      new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), Set.of());
+      new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), ALL_TABLES);
   private long logId = 1;
   private long lastOffset;
   private int remainingPageCount = Integer.MAX_VALUE;
@@ -77,8 +80,8 @@ class ChangeFeedPrefetchTest {
   @Test
   void startsOnlyAtPositionZeroInClusterThatWasCreatedAnewSinceOpening() {
     var start = new Position(Position.getSnapshotAt(1));
-    var unreadFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, start, Set.of());
-    var wholeFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), Set.of());
+    var unreadFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, start, ALL_TABLES);
+    var wholeFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), ALL_TABLES);
     logId++;
     lastOffset = 10;
 
@@ -90,7 +93,7 @@ class ChangeFeedPrefetchTest {
   void startsAtPositionOfRestoreThatClientHasNotNoticed() {
     lastOffset = 1L << 42;
     var start = new Position(Position.getSnapshotAt(lastOffset - 1));
-    var restoredFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, start, Set.of());
+    var restoredFeed = new ChangeFeed(client, TransactionOptions.DEFAULT, start, ALL_TABLES);
     logId++;
 
     assertThat(restoredFeed.readPage().resumePosition().getOffset()).isEqualTo(lastOffset);
@@ -102,7 +105,8 @@ class ChangeFeedPrefetchTest {
     lastOffset = 2;
     var positionOfNewLog = new Position(Position.getSnapshotAt(1));
     var newFeed =
-        new ChangeFeed(client, TransactionOptions.DEFAULT, positionOfNewLog, LogIds.NONE, Set.of());
+        new ChangeFeed(
+            client, TransactionOptions.DEFAULT, positionOfNewLog, LogIds.NONE, ALL_TABLES);
     logId++;
 
     assertThat(newFeed.readPage().resumePosition().getOffset()).isEqualTo(lastOffset);

@@ -20,6 +20,7 @@ public final class RandomRun {
   private static final double FAULTY_BOOTSTRAP_RATE = 0.05;
   private static final double FORMER_LOG_RATE = 0.1;
   private static final double LASTING_FAULT_RATE = 0.3;
+  private static final int NAMED_FEED_PERIOD = 4;
   private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
 
   private static final long FILE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -89,6 +90,9 @@ public final class RandomRun {
   private static void runFaults(SimulatedCluster cluster, boolean exceedsTolerance) {
     Simulation simulation = cluster.getSimulation();
     var workload = Workload.startWorkload(cluster);
+    if (simulation.getSeed() % NAMED_FEED_PERIOD == 0) {
+      workload.addNamedFeed();
+    }
     var injector = FaultInjector.startFaults(cluster, exceedsTolerance);
     if (!exceedsTolerance) {
       checkFilesRepeatedly(cluster);

@@ -29,6 +29,7 @@ class RandomRunTest {
           "disk_lost_directory_changes",
           "disk_torn_files",
           "fault_lasting_clock_error",
+          "feed_archive_reads_total",
           "filter_refreshes_total",
           "filter_reservations_total",
           "gateway_condition_retries_total",
@@ -71,6 +72,7 @@ class RandomRunTest {
           "workload_later_deletion_pages",
           "workload_lookup_committed",
           "workload_lookup_not_applied",
+          "workload_named_feed_positions",
           "workload_not_applied_memory_full",
           "workload_partial_deletions");
 

@@ -16,7 +16,8 @@ class PythonClientTest {
   }
 
   @Test
-  void passesItsTests() throws Exception {
+  void passesItsTests(ProcessCluster cluster) throws Exception {
+    createFeed(cluster, "python-feed");
     CommandResult result = runPython(url, "-m", "unittest", "discover", "python/tests");
 
     result.assertSuccess();
@@ -30,6 +31,13 @@ class PythonClientTest {
     assertThat(runPython(url, "-c", program).assertSuccess()).isEqualTo("True\nb'hold 8231'\n");
     assertThat(runPython(url, "examples/python/transfer.py", url).assertSuccess())
         .isEqualTo("Balances: 80 120\n");
+  }
+
+  /** Creates the feed {@code name}, of the table {@code name}. */
+  static void createFeed(ProcessCluster cluster, String name) throws Exception {
+    CommandResult.runCommand(
+            "feed", "create", name, "--table", name, "--config", cluster.getClusterFile())
+        .assertSuccess();
   }
 
   static CommandResult runPython(String url, String... arguments) throws Exception {

@@ -36,6 +36,7 @@ class TypeScriptClientTest {
   @Test
   void passesItsTests(ProcessCluster cluster) throws Exception {
     String url = HttpEndpoint.ofNode(cluster, "gateway-1").url();
+    PythonClientTest.createFeed(cluster, "typescript-feed");
 
     assertThat(runScript("node --test test/*.test.mjs", Map.of("SEALSTORE_URL", url)))
         .containsPattern("pass [1-9]\\d*");

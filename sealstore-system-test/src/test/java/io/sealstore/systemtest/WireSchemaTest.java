@@ -13,6 +13,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.StringJoiner;
@@ -37,6 +38,7 @@ class WireSchemaTest {
           "log.storage.file.StoredState",
           "server.identity.OwnerFile$Contents",
           "tools.backup.BackupManifest",
+          "transaction.checkpoint.ArchiveEntries$ArchiveHeader",
           "transaction.checkpoint.CheckpointCatalog$AnchorContents",
           "transaction.file.BlockIndex",
           "transaction.file.VerdictPage");
@@ -50,13 +52,14 @@ class WireSchemaTest {
   @ParameterizedTest
   @MethodSource("listVersions")
   void equalsReleasedSchema(int version) throws Exception {
-    for (Class<?> type : MessageCodec.getMessageTypes()) {
+    List<Class<?>> types = new ArrayList<>(MessageCodec.getMessageTypes());
+    for (String name : STORED_TYPE_NAMES) {
+      types.add(Class.forName("io.sealstore." + name));
+    }
+    for (Class<?> type : types) {
       if (VersionRange.getFirstVersion(type) <= version) {
         declareType(type, version);
       }
-    }
-    for (String name : STORED_TYPE_NAMES) {
-      declareType(Class.forName("io.sealstore." + name), version);
     }
     String fileName = "wire-version-" + version + ".txt";
     Path actualFile = Files.write(Path.of("target", fileName), declarations);

@@ -26,7 +26,8 @@ class AdminClientTest {
           .getEnvironment()
           .addMessageHandler(
               CheckpointRequest.class,
-              (sender, request) -> sender.send(new CheckpointReply(request.requestId(), 7)));
+              (sender, request) ->
+                  sender.send(new CheckpointReply(request.requestId(), 7, List.of())));
       var addresses =
           Map.of("silent", silent.listen(ANY_PORT), "healthy", healthy.listen(ANY_PORT));
 
@@ -61,7 +62,8 @@ class AdminClientTest {
       node.getEnvironment()
           .addMessageHandler(
               CheckpointRequest.class,
-              (sender, request) -> sender.send(new CheckpointReply(request.requestId(), 7)));
+              (sender, request) ->
+                  sender.send(new CheckpointReply(request.requestId(), 7, List.of())));
       var addresses =
           Map.of("node", InetSocketAddress.createUnresolved("db", node.listen(ANY_PORT).getPort()));
 

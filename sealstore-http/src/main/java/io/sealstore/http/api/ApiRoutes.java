@@ -1,10 +1,12 @@
 package io.sealstore.http.api;
 
 import io.sealstore.client.ClientConnection;
+import io.sealstore.http.api.Bodies.AcknowledgeFeedRequest;
 import io.sealstore.http.api.Bodies.CommitRequest;
 import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.PositionRequest;
+import io.sealstore.http.api.Bodies.ReadFeedRequest;
 import io.sealstore.http.api.Bodies.ReadRequest;
 import io.sealstore.http.api.Bodies.ReserveRequest;
 import io.sealstore.http.api.Bodies.RetryRequest;
@@ -35,6 +37,7 @@ public final class ApiRoutes {
     var commits = new CommitHandler(clients::getSharedClient);
     var deleter = new DeletionHandler(clients::getSharedClient, deletions);
     var reservations = new ReservationHandler(clients::getSharedClient);
+    var feeds = new FeedHandler(clients::createClient);
     var pages = new ChangePages();
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
@@ -65,6 +68,12 @@ public final class ApiRoutes {
         // A lookup cancels a transaction that is still undecided.
         Route.ofPost(
             "/v1/outcome", Access.READ_WRITE, OutcomeRequest.class, commits::resolveOutcome),
+        Route.ofPost("/v1/read-feed", Access.READ_ONLY, ReadFeedRequest.class, feeds::readPage),
+        Route.ofPost(
+            "/v1/acknowledge-feed",
+            Access.READ_ONLY,
+            AcknowledgeFeedRequest.class,
+            feeds::acknowledgePosition),
         // A client remembers the positions that it reads, and a subscriber chooses its own.
         Route.ofGet(
                 "/v1/changes",

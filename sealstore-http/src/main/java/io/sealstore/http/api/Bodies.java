@@ -199,6 +199,27 @@ interface Bodies {
 
   record ProgressEvent(long position, long logId, @Nullable Long logTimeMillis) {}
 
+  record ReadFeedRequest(
+      @Required String feed,
+      @Nullable Long after,
+      @Nullable Long logId,
+      @Nullable Options options) {}
+
+  record ReadFeedResponse(
+      List<ChangeEvent> transactions,
+      long position,
+      long latestPosition,
+      long logId,
+      @Nullable Long logTimeMillis) {}
+
+  record AcknowledgeFeedRequest(
+      @Required String feed,
+      @Required Long position,
+      @Nullable Long logId,
+      @Nullable Options options) {}
+
+  record AcknowledgeFeedResponse(long position) {}
+
   /** The settings of a request. */
   record Options(
       @Nullable Integer timeoutMillis,

@@ -51,7 +51,7 @@ final class ChangeEvents {
     json.writeRaw(field).writeRaw("\ndata: ").writePOJO(data).writeRaw("\n\n");
   }
 
-  private static ChangeEvent toEvent(CommittedTransaction transaction) {
+  static ChangeEvent toEvent(CommittedTransaction transaction) {
     var event =
         new ChangeEvent(
             transaction.position().value(),

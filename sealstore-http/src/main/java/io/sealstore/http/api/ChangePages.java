@@ -1,12 +1,12 @@
 package io.sealstore.http.api;
 
+import io.sealstore.ChangeFilter;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ChangePage;
 import io.sealstore.client.TransactionOptions;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
@@ -30,20 +30,20 @@ final class ChangePages {
     }
   }
 
-  private record Query(Position after, Set<String> tables) {}
+  private record Query(Position after, ChangeFilter filter) {}
 
   private final Map<Query, CompletionStage<SharedPage>> pendingPages = new HashMap<>();
 
   /** {@code client} must run on the event loop, like the caller. */
   CompletionStage<SharedPage> readPage(
-      AsyncSealstoreClient client, Position after, Set<String> tables) {
-    var query = new Query(after, tables);
+      AsyncSealstoreClient client, Position after, ChangeFilter filter) {
+    var query = new Query(after, filter);
     CompletionStage<SharedPage> pending = pendingPages.get(query);
     if (pending != null) {
       return pending;
     }
     CompletableFuture<ChangePage> read =
-        client.readChanges(TransactionOptions.DEFAULT, after, tables);
+        client.readChanges(TransactionOptions.DEFAULT, after, new Position(Long.MAX_VALUE), filter);
     // Removed before any subscriber continues, because an empty page is followed by the same query.
     pending = read.whenComplete((_, _) -> pendingPages.remove(query)).thenApply(SharedPage::new);
     if (!read.isDone()) {

@@ -1,6 +1,7 @@
 package io.sealstore.http.api;
 
-import io.sealstore.Key;
+import io.sealstore.ChangeFilter;
+import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ChangePage;
@@ -30,18 +31,20 @@ final class ChangeStream {
   private final AsyncSealstoreClient client;
   private final ChangePages pages;
   private final Executor eventLoop;
-  private final Set<String> tables;
+  private final ChangeFilter filter;
   private final @Nullable Position start;
   private final boolean hasProgress;
   private long logId;
 
   ChangeStream(
       AsyncSealstoreClient client, ChangePages pages, Executor eventLoop, Request request) {
-    request.checkParameters(Set.of("table", "after", "logId", "progress"));
+    request.checkParameters(Set.of("table", "partitionPrefix", "after", "logId", "progress"));
     this.client = client;
     this.pages = pages;
     this.eventLoop = eventLoop;
-    this.tables = Set.copyOf(request.getParameter("table"));
+    List<String> prefixes = request.getParameter("partitionPrefix");
+    Limits.checkLimit("partitionPrefixCount", prefixes.size(), 1);
+    this.filter = new ChangeFilter(request.getParameter("table"), String.join("", prefixes));
     this.start = findStart(request);
     List<String> logIds = request.getParameter("logId");
     this.logId =
@@ -53,7 +56,6 @@ final class ChangeStream {
       throw new IllegalArgumentException("progress=" + progress + " is not true or false");
     }
     this.hasProgress = progress.equals("true");
-    tables.forEach(Key::checkTable);
   }
 
   /** The first page precedes the response's head, so a trimmed start gets an error status. */
@@ -81,7 +83,7 @@ final class ChangeStream {
   }
 
   private CompletionStage<SharedPage> readPage(Position after) {
-    return pages.readPage(client, after, tables);
+    return pages.readPage(client, after, filter);
   }
 
   /** Encodes in a later task, so that the request for the next page leaves the thread first. */

@@ -2,6 +2,7 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
@@ -9,6 +10,7 @@ import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Tracer;
+import io.sealstore.protocol.transaction.FeedUsage;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.protocol.transaction.StateDigests;
@@ -208,9 +210,31 @@ public sealed interface AdminMessage extends Message {
   @WireId(200)
   record CheckpointRequest(long requestId) implements AdminMessage {}
 
-  /** Every named storage node has trimmed below {@code trimOffset}, which is past the request. */
+  /**
+   * Every named storage node has trimmed below {@code trimOffset}. That is past the request, unless
+   * the feeds with {@code feedNames} hold the log.
+   */
   @WireId(201)
-  record CheckpointReply(long requestId, long trimOffset) implements AdminMessage {}
+  record CheckpointReply(
+      long requestId, long trimOffset, @Since(value = 5, isIgnorable = true) List<String> feedNames)
+      implements AdminMessage {}
+
+  /** Asks a reader about the named feeds. It fails unless it serves. */
+  @Since(5)
+  @WireId(243)
+  record FeedsRequest(long requestId) implements AdminMessage {}
+
+  /**
+   * The named feeds at {@code snapshot}, ordered by name.
+   *
+   * @param limitBytes the disk space that feeds may hold, in one replica of each stripe
+   * @param bytesPerSecond the recent growth of the log in that space
+   */
+  @Since(5)
+  @WireId(244)
+  record FeedsReply(
+      long requestId, long snapshot, long limitBytes, long bytesPerSecond, List<FeedUsage> feeds)
+      implements AdminMessage {}
 
   /**
    * Asks any one reader to lower log time to the clocks if it is ahead of them (rule 13). Records

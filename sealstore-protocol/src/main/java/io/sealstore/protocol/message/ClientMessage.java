@@ -1,5 +1,7 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.ChangeFilter;
+import io.sealstore.FeedDefinition;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
@@ -14,6 +16,7 @@ import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
@@ -35,7 +38,7 @@ import java.util.regex.Pattern;
 
 /**
  * Between a client and a gateway. Request ids increase on a connection, and every request gets its
- * reply or a {@link Refusal}. Wire ids 1 to 39.
+ * reply or a {@link Refusal}. Wire ids 1 to 39, and 240 to 242.
  */
 public sealed interface ClientMessage extends Message {
   /** Returns the id that pairs a request with its reply. */
@@ -388,10 +391,13 @@ public sealed interface ClientMessage extends Message {
    */
   @WireId(14)
   record ChangeRequest(
-      long requestId, Priority priority, long afterPosition, long lastOffset, List<String> tables)
+      long requestId,
+      Priority priority,
+      long afterPosition,
+      long lastOffset,
+      List<String> tables,
+      @Since(5) String partitionPrefix)
       implements ClientMessage {
-    private static final int MAX_TABLE_COUNT = 64;
-
     public ChangeRequest {
       if (afterPosition < 0) {
         throw new IllegalArgumentException("position=" + afterPosition + " is negative");
@@ -400,10 +406,36 @@ public sealed interface ClientMessage extends Message {
         throw new IllegalArgumentException(
             "lastOffset=" + lastOffset + " is below afterPosition=" + afterPosition);
       }
-      Limits.checkLimit("tableCount", tables.size(), MAX_TABLE_COUNT);
-      tables.forEach(Key::checkTable);
+      var unused = new ChangeFilter(tables, partitionPrefix);
     }
   }
+
+  /** Reads the named feed {@code name} after a barrier. */
+  @Since(5)
+  @WireId(240)
+  record FeedLookupRequest(long requestId, Priority priority, String name)
+      implements ClientMessage {
+    public FeedLookupRequest {
+      FeedDefinition.checkName(name);
+    }
+  }
+
+  /** Raises the position of the feed that has exactly {@code definition} (rule 18). */
+  @Since(5)
+  @WireId(241)
+  record FeedAcknowledgementRequest(
+      long requestId, Priority priority, FeedDefinition definition, long position)
+      implements ClientMessage {
+    public FeedAcknowledgementRequest {
+      var unused = FeedKeys.createCounterName(definition);
+    }
+  }
+
+  /** The stored {@code position} of a feed, which includes an acknowledged one. */
+  @Since(5)
+  @WireId(242)
+  record FeedReply(long requestId, FeedDefinition definition, long position)
+      implements ClientMessage {}
 
   /**
    * Holds every selected write through {@code position}, in log order, and may be empty. The log

@@ -45,7 +45,7 @@ final class ValueGenerator {
       case "long" -> generateLong();
       case "byte[]" -> generateBytes();
       case "long[]" -> LongStream.generate(this::generateLong).limit(random.nextInt(7)).toArray();
-      case "String" -> "tëxt" + generateLong();
+      case "String" -> (random.nextBoolean() ? "tëxt" : "name") + generateLong();
       case "Key" -> generateKey();
       case "TransactionRecord" -> generateTransaction();
       default -> throw new IllegalArgumentException("type=" + type + " has no generator");

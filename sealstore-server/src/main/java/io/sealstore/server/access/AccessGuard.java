@@ -17,6 +17,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.transport.NetworkHost;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.AccessPolicy;
@@ -152,11 +153,11 @@ public final class AccessGuard implements MessageGuard {
     String missingGrant = grants == null ? null : grants.findMissingGrant(message, required);
     if (missingGrant == null
         && message instanceof CommitRequest commit
-        && commit.transaction().hasWriteInto(AccessGuard::isInSettingsTable)) {
+        && commit.transaction().hasWriteInto(AccessGuard::isAdministrativeKey)) {
       if (identity.access() == Access.ADMIN) {
         auditLog.recordSettingsWrite(sender, identity, commit.transaction(), settings);
       } else {
-        missingGrant = "access=admin to change the settings";
+        missingGrant = "access=admin to change the settings or the feeds";
       }
     }
     return missingGrant == null
@@ -164,8 +165,10 @@ public final class AccessGuard implements MessageGuard {
         : "permission denied: identity=" + identity.name() + " lacks " + missingGrant;
   }
 
-  private static boolean isInSettingsTable(byte[] bytes, int keyOffset) {
-    return Key.isInSystemTable(bytes, keyOffset) && Key.isInTable(bytes, keyOffset, SETTINGS_TABLE);
+  private static boolean isAdministrativeKey(byte[] bytes, int keyOffset) {
+    return Key.isInSystemTable(bytes, keyOffset)
+        && (Key.isInTable(bytes, keyOffset, SETTINGS_TABLE)
+            || FeedKeys.isFeedKey(bytes, keyOffset));
   }
 
   private static boolean needsGrant(Message message, Access required) {

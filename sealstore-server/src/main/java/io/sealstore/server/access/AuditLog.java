@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.LogRateLimiter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transport.security.ClusterSettings;
@@ -65,6 +66,9 @@ final class AuditLog {
           change = e.getMessage();
         }
         logAction(sender, identity, "ChangeSettings " + change);
+      } else if (FeedKeys.isFeedKey(mutation.key().getEncoded(), 0)) {
+        String action = mutation.isDelete() ? "DeleteFeed" : "CreateFeed";
+        logAction(sender, identity, action + " feed=" + mutation.key().getSortKey());
       }
     }
   }

@@ -10,6 +10,8 @@ import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedLookupRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
@@ -94,15 +96,19 @@ final class TableGrants {
       case CommitRequest commit -> checkCommit(commit);
       case ScanRequest scan -> checkRange(scan.partition(), scan.range());
       case TableScanRequest scan -> checkTable(scan.table());
-      case ChangeRequest feed when feed.tables().isEmpty() -> checkAllTables();
-      case ChangeRequest feed ->
-          checkKeys(
-              feed.tables().stream().map(table -> Key.of(table, "")).toList(), Access.READ_ONLY);
+      case ChangeRequest feed -> checkFeedTables(feed.tables());
+      case FeedAcknowledgementRequest feed -> checkFeedTables(feed.definition().filter().tables());
       case CloseKeyRequest closure -> checkKey(closure.key().createRecordKey(), Access.READ_WRITE);
       case ReserveRequest reservation -> checkKeys(reservation.claim().writes(), Access.READ_WRITE);
       case HotKeysRequest _, KeyLookupRequest _ -> checkAllTables();
       // These name no key.
-      case ValidateRequest _, UnreserveRequest _, Ping _, Backlog _, WitnessRequest _ -> null;
+      case ValidateRequest _,
+          UnreserveRequest _,
+          Ping _,
+          Backlog _,
+          WitnessRequest _,
+          FeedLookupRequest _ ->
+          null;
       // A new type of request is denied until it has a case.
       default ->
           required == Access.MONITOR ? null : describeGrant(TablePattern.ALL_TABLES, Access.ADMIN);
@@ -176,6 +182,12 @@ final class TableGrants {
     } catch (IllegalArgumentException _) {
       return describeGrant(table, Access.READ_ONLY);
     }
+  }
+
+  private @Nullable String checkFeedTables(List<String> tables) {
+    return tables.isEmpty()
+        ? checkAllTables()
+        : checkKeys(tables.stream().map(table -> Key.of(table, "")).toList(), Access.READ_ONLY);
   }
 
   private @Nullable String checkAllTables() {

@@ -1,7 +1,11 @@
 package io.sealstore.simulator.oracle;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -23,6 +27,7 @@ final class ClosureOracle {
   private final Simulation simulation;
   private final LoggedWrites loggedWrites;
   private final List<Closure> closures = new ArrayList<>();
+  private final List<FeedAcknowledgementRequest> acknowledgements = new ArrayList<>();
 
   ClosureOracle(Simulation simulation, LoggedWrites loggedWrites) {
     this.simulation = simulation;
@@ -31,6 +36,37 @@ final class ClosureOracle {
 
   void observeClosure(CloseKeyRequest request) {
     closures.add(new Closure(request, simulation.getWallClockMillis()));
+  }
+
+  void observeAcknowledgement(FeedAcknowledgementRequest request) {
+    acknowledgements.add(request);
+  }
+
+  /** A gateway raises the counter of a feed to an acknowledged position (rule 18). */
+  @Nullable CommitRequest findAcknowledgement(RecordView record) {
+    if (record.getCounterUpdates().size() != 1) {
+      return null;
+    }
+    CounterUpdate update = record.getCounterUpdates().getFirst();
+    for (FeedAcknowledgementRequest request : acknowledgements) {
+      Key key = FeedKeys.createCounterName(request.definition()).toCounterKey();
+      long position = request.position();
+      if (update.delta() > 0
+          && update.delta() < position
+          && update.equals(new CounterUpdate(key, update.delta(), position, position))) {
+        var transaction =
+            new TransactionRecord(
+                record.getId(),
+                record.getOriginPosition(),
+                record.getSnapshot(),
+                ReadSet.EMPTY,
+                List.of(),
+                List.of(update));
+        return new CommitRequest(
+            0, request.priority(), /* isResubmission= */ false, transaction, List.of());
+      }
+    }
+    return null;
   }
 
   /** A gateway that closes a key reads and writes its record, or only tests its deadline. */

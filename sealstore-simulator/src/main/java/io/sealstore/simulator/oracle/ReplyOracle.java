@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
+import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.Message;
@@ -80,6 +81,7 @@ public final class ReplyOracle {
       case CommitReply reply when !purgeRequestIds.contains(reply.requestId()) ->
           checkOutcome(reply);
       case CloseKeyRequest request -> verdicts.observeClosure(request);
+      case FeedAcknowledgementRequest request -> verdicts.observeAcknowledgement(request);
       case Verdicts batch ->
           SAME_PREFIX.check(
               batch.outcomes().equals(verdicts.findOutcomes(batch.offset(), batch.batchId())),

@@ -9,6 +9,7 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
@@ -128,8 +129,15 @@ public final class VerdictOracle {
     closures.observeClosure(request);
   }
 
+  void observeAcknowledgement(FeedAcknowledgementRequest request) {
+    closures.observeAcknowledgement(request);
+  }
+
   private @Nullable CommitRequest findRequest(RecordView record, long position) {
     CommitRequest request = requests.get(record.getId());
+    if (request == null && (request = closures.findAcknowledgement(record)) != null) {
+      expiries.observeTransaction(record.getId());
+    }
     ClosureOracle.Match match = request == null ? closures.findMatch(record, position) : null;
     if (match == null) {
       return request;

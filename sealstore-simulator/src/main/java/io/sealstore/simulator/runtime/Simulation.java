@@ -48,6 +48,10 @@ public final class Simulation {
     this.random = new SplittableRandom(seed);
   }
 
+  public long getSeed() {
+    return seed;
+  }
+
   public RandomGenerator getRandom() {
     return random;
   }

@@ -13,6 +13,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.simulator.SimulatedClient;
@@ -45,8 +46,10 @@ final class FeedSubscriber {
   private final Simulation simulation;
   private final SimulatedClient client;
   private final NavigableMap<Long, List<String>> changesByPosition = new TreeMap<>();
+  private @Nullable NamedFeedOwner namedFeed;
   private long position;
   private boolean isFinishing;
+  private boolean mustReadHeldLog;
 
   FeedSubscriber(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -56,11 +59,18 @@ final class FeedSubscriber {
     requestPage();
   }
 
+  void addNamedFeed() {
+    namedFeed = new NamedFeedOwner(cluster, () -> position);
+  }
+
   /** Waits until every commit so far has been delivered or trimmed. */
   void finishFeed() {
     isFinishing = true;
+    mustReadHeldLog = namedFeed != null;
     long lastPosition = changesByPosition.isEmpty() ? 0 : changesByPosition.lastKey();
-    cluster.pollUntil("the change feed reaches the last commit", () -> position >= lastPosition);
+    cluster.pollUntil(
+        "the change feed reaches the last commit",
+        () -> !mustReadHeldLog && position >= lastPosition);
   }
 
   /** The model has not applied {@code transaction} yet. */
@@ -85,6 +95,9 @@ final class FeedSubscriber {
       }
     }
     for (CounterUpdate update : transaction.counterUpdates()) {
+      if (FeedKeys.isFeedKey(update.key().getEncoded(), 0)) {
+        continue;
+      }
       long value = cluster.getVerdictOracle().getModel().getCounter(update.key(), commitPosition);
       Key name = update.key().toCounterName();
       changes.add(
@@ -128,6 +141,11 @@ final class FeedSubscriber {
     if (!isFinishing && simulation.drawBoolean(REWIND_RATE)) {
       Long earlier = changesByPosition.floorKey(simulation.getRandom().nextLong(position + 1));
       position = earlier == null ? 0 : earlier;
+    }
+    if (namedFeed != null
+        && (mustReadHeldLog || (!isFinishing && simulation.drawBoolean(REWIND_RATE)))) {
+      mustReadHeldLog = false;
+      position = namedFeed.findHeldPosition().orElse(position);
     }
     long pauseMillis = isFinishing ? 1 : simulation.drawLogUniform(1, MAX_PAUSE_MILLIS);
     simulation.schedule(MILLISECONDS.toNanos(pauseMillis), this::requestPage);
@@ -185,6 +203,9 @@ final class FeedSubscriber {
   }
 
   private void skipTrimmedRange() {
+    if (namedFeed != null) {
+      namedFeed.checkRefusal(position);
+    }
     long startOffset = 0;
     for (long offset = 1; offset < cluster.getLogOracle().getEndOffset(); offset++) {
       byte[] entry = cluster.getLogOracle().getDecision(offset).entry();

@@ -104,6 +104,11 @@ public final class Workload {
     return workload;
   }
 
+  /** Lets a named feed hold the log for the workload's subscriber. */
+  public void addNamedFeed() {
+    feed.addNamedFeed();
+  }
+
   public List<SimulatedClient> getClients() {
     return clients;
   }

@@ -27,11 +27,10 @@ final class CheckpointRun {
     this.sender = sender;
   }
 
-  /** Returns the trim offset. */
-  long runCheckpoint(Duration timeout) throws IOException, InterruptedException {
+  CheckpointReply runCheckpoint(Duration timeout) throws IOException, InterruptedException {
     Polling.waitUntil(timeout, this::advanceRequests);
     String readerId = listReaderIds(State.SUCCESS).getFirst();
-    return Objects.requireNonNull(repliesByReaderId.get(readerId)).join().trimOffset();
+    return Objects.requireNonNull(repliesByReaderId.get(readerId)).join();
   }
 
   private Optional<String> advanceRequests() throws IOException {

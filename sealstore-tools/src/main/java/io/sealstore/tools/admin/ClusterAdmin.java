@@ -23,6 +23,8 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.AdminMessage.FeedsReply;
+import io.sealstore.protocol.message.AdminMessage.FeedsRequest;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
@@ -32,6 +34,7 @@ import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.AdminMessage.WitnessReply;
 import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.tools.warmup.WarmUp;
 import io.sealstore.transport.AdminClient;
@@ -156,6 +159,30 @@ public final class ClusterAdmin implements AutoCloseable {
     return newestStatus
         .map(status -> StatusReport.fromClusterStatus(status, nodes, config.tolerance()))
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
+  }
+
+  /** Like {@link #fetchStatus}, with the named feeds if a reader answers. */
+  public StatusReport fetchStatusWithFeeds() {
+    StatusReport report = fetchStatus();
+    return report.clusterVersion() < FeedKeys.FIRST_VERSION
+        ? report
+        : fetchFeeds(/* minPosition= */ 0).map(report::withFeeds).orElse(report);
+  }
+
+  /** Returns the report of the most current reader, if that has reached {@code minPosition}. */
+  Optional<FeedReport> fetchFeeds(long minPosition) {
+    return client
+        .collectReplies(
+            config.toTopology().getNodeIds(Role.READER),
+            FeedsRequest::new,
+            FeedsReply.class,
+            REQUEST_TIMEOUT,
+            replies -> !replies.isEmpty())
+        .join()
+        .stream()
+        .filter(reply -> reply.snapshot() >= minPosition)
+        .max(Comparator.comparingLong(FeedsReply::snapshot))
+        .map(FeedReport::fromReply);
   }
 
   private Set<String> listExpectedNodeIds(Optional<ClusterStatus> status) {
@@ -374,8 +401,8 @@ public final class ClusterAdmin implements AutoCloseable {
     return client.sendRequest(nodeId, requestFactory, replyType, COMMAND_TIMEOUT);
   }
 
-  /** Checkpoints all shards through any reader, and returns the trim offset. */
-  public long runCheckpoint(Duration timeout) throws IOException, InterruptedException {
+  /** Checkpoints all shards through any reader. */
+  public CheckpointReply runCheckpoint(Duration timeout) throws IOException, InterruptedException {
     return new CheckpointRun(
             this,
             nodeId ->

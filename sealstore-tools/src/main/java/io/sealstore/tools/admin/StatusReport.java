@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch 0 if no layout server that knows a layout has answered
  * @param clusterVersion likewise
+ * @param namedFeeds null if no reader has reported them
  */
 public record StatusReport(
     long epoch,
@@ -29,7 +31,8 @@ public record StatusReport(
     long trimPosition,
     List<Node> nodes,
     List<Problem> problems,
-    List<EpochChange> epochChanges) {
+    List<EpochChange> epochChanges,
+    @Nullable FeedReport namedFeeds) {
 
   /** Returns whether there is no problem. A node that has not answered is one. */
   @JsonProperty
@@ -82,7 +85,23 @@ public record StatusReport(
         Position.pack(status.trimOffset(), 0),
         nodes,
         problems.stream().distinct().toList(),
-        status.epochChanges());
+        status.epochChanges(),
+        /* namedFeeds= */ null);
+  }
+
+  StatusReport withFeeds(FeedReport feeds) {
+    return new StatusReport(
+        epoch,
+        clusterVersion,
+        available,
+        fullyReplicated,
+        sequencer,
+        releasedPosition,
+        trimPosition,
+        nodes,
+        Stream.concat(problems.stream(), feeds.listProblems().stream()).toList(),
+        epochChanges,
+        feeds);
   }
 
   /** Omits the nodes that {@code status} itself reports as down. */
@@ -111,6 +130,7 @@ public record StatusReport(
         Problem.ofSilentLayoutServers(
             layoutNodes.stream().map(Node::id).toList(),
             layoutNodes.stream().map(Node::error).toList().toString());
-    return new StatusReport(0, 0, false, false, null, 0, 0, nodes, List.of(problem), List.of());
+    return new StatusReport(
+        0, 0, false, false, null, 0, 0, nodes, List.of(problem), List.of(), null);
   }
 }

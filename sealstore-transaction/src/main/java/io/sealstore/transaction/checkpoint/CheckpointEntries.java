@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
  */
 public final class CheckpointEntries {
   private static final int FIRST_RECORD_TAG = BucketRange.BUCKET_COUNT;
-  private static final int METADATA_TAG = 2 * BucketRange.BUCKET_COUNT;
+  static final int METADATA_TAG = 2 * BucketRange.BUCKET_COUNT;
 
   /** Selects a chunk's part of the replay tables, or a manifest's chunk list. */
   static final TagRange METADATA_TAGS = new TagRange(METADATA_TAG, METADATA_TAG + 1);
@@ -118,7 +118,7 @@ public final class CheckpointEntries {
     return manifest;
   }
 
-  private static <T extends Record> T decodeRecord(Class<T> type, ByteBuffer input) {
+  static <T extends Record> T decodeRecord(Class<T> type, ByteBuffer input) {
     byte[] bytes = new byte[input.remaining()];
     input.get(bytes);
     return RecordCodec.decode(type, bytes);

@@ -16,8 +16,9 @@ import java.util.List;
 
 /**
  * Serves {@link CheckpointRequest}. The request is appended to the log, where every replica of
- * every shard sees it, and is answered once the named storage nodes have trimmed that entry. A
- * silent minority of a stripe is left out, because it copies the trim from its peers.
+ * every shard sees it, and is answered once the named storage nodes have trimmed that entry, or all
+ * that named feeds allow. A silent minority of a stripe is left out, because it copies the trim
+ * from its peers.
  */
 final class CheckpointRequests {
   private static final int MAX_REQUEST_COUNT = 64;
@@ -67,16 +68,21 @@ final class CheckpointRequests {
   }
 
   /** Advances the requests. The reader must be replaying the log. */
-  void checkRequests(long appliedOffset) {
+  void checkRequests(long appliedOffset, LogTrimmer trimmer) {
     appender.recordAppliedOffset(appliedOffset);
     if (requests.isEmpty() || !context.layouts().getLayout().isBootstrapped()) {
       return;
     }
     long trimOffset = pollTrimOffset();
     for (PendingRequest request : List.copyOf(requests)) {
-      if (request.offset > 0 && request.offset < trimOffset) {
+      VerdictArchive.FeedHold hold = trimmer.findHold(request.offset);
+      if (request.offset > 0 && trimOffset >= Math.min(request.offset + 1, hold.offset())) {
         requests.remove(request);
-        request.sender.send(new CheckpointReply(request.requestId, trimOffset));
+        request.sender.send(
+            new CheckpointReply(
+                request.requestId,
+                trimOffset,
+                request.offset < trimOffset ? List.of() : hold.feedNames()));
       } else if (!request.isAppendStarted && appender.getPendingCount() < MAX_REQUEST_COUNT) {
         request.isAppendStarted = true;
         appender.startAppend(

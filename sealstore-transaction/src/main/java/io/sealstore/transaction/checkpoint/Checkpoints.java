@@ -165,7 +165,12 @@ public final class Checkpoints {
   public void handleEntry(long epoch, long offset, byte[] entry) {
     switch (EntryKind.of(entry)) {
       case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
-      case PAYLOAD_PART, SPLIT_BATCH, TIME_RESET, TIME_IMPORT, CHECKPOINT_CHUNK -> {}
+      case PAYLOAD_PART,
+          SPLIT_BATCH,
+          TIME_RESET,
+          TIME_IMPORT,
+          CHECKPOINT_CHUNK,
+          VERDICT_ARCHIVE -> {}
       case PART_DISCARD -> {
         scheduler.handlePartDiscard();
         runChecks(); // The next entry may be a part again.
@@ -192,8 +197,8 @@ public final class Checkpoints {
   private void runChecks() {
     long appliedOffset = tailer.getNextOffset() - 1;
     if (isReplaying && appliedOffset >= catalog.getAnchorOffset()) {
-      trimmer.checkTrim(appliedOffset, scheduler.isLimitedByDisks());
-      requests.checkRequests(appliedOffset);
+      trimmer.checkTrim(appliedOffset, scheduler.isLimitedByDisks(), getState().verdicts());
+      requests.checkRequests(appliedOffset, trimmer);
       if (fileLoader == null) {
         scheduler.checkSchedule();
       }

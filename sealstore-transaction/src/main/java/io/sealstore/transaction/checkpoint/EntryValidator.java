@@ -33,6 +33,7 @@ public final class EntryValidator {
           CheckpointEntries.decodeChunkList(entry);
         }
         case FILE_MANIFEST -> CheckpointEntries.decodeManifest(entry);
+        case VERDICT_ARCHIVE -> ArchiveEntries.checkEntry(entry);
         case CHECKPOINT_REQUEST -> {}
       }
       return true;

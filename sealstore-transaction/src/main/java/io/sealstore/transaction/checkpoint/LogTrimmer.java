@@ -9,16 +9,17 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.checkpoint.VerdictArchive.FeedHold;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 
 /**
  * Trims the log below the checkpoints of all buckets, and lets storage nodes delete replaced files
- * (rule 11), after a delay for restores and backups in progress. Every reader does so and repeats
- * it, because {@link Trim} is idempotent. A storage node hears from the readers of one shard only,
- * since the anchor's size and the number of readers both grow with the shard count. If those are
- * down, it copies the trim from its peers.
+ * (rule 11), after a delay for restores and backups in progress. Named feeds hold only the log.
+ * Every reader does so and repeats it, because {@link Trim} is idempotent. A storage node hears
+ * from the readers of one shard only, since the anchor's size and the number of readers both grow
+ * with the shard count. If those are down, it copies the trim from its peers.
  */
 final class LogTrimmer {
   /** The delay grows by the time to restore one shard at 50 MB/s. */
@@ -52,6 +53,7 @@ final class LogTrimmer {
   private long deletionOffset;
   private long dueDeletionOffset;
   private long sendNanos;
+  private FeedHold hold = FeedHold.NONE;
 
   LogTrimmer(
       NodeContext context,
@@ -75,11 +77,16 @@ final class LogTrimmer {
     requestOffset = Math.max(requestOffset, offset);
   }
 
+  /** Returns what keeps the log through a request although its checkpoint is complete. */
+  FeedHold findHold(long offset) {
+    return offset <= erasedOffset && hold.offset() <= offset ? hold : FeedHold.NONE;
+  }
+
   /**
    * On small disks, the space of a delay is better spent on a longer interval. Replaced files keep
    * their delay there, because a restore that loses one starts again.
    */
-  void checkTrim(long appliedOffset, boolean hasSmallDisks) {
+  void checkTrim(long appliedOffset, boolean hasSmallDisks, VerdictArchive feeds) {
     long nowNanos = environment.getNanoTime();
     long safeOffset = catalog.getReplayOffset(BucketRange.ALL);
     long anchorOffset = catalog.getAnchorOffset();
@@ -87,6 +94,7 @@ final class LogTrimmer {
     if (safeOffset < releases.getTrimOffset()) {
       return;
     }
+    hold = feeds.updateHold(safeOffset);
     boolean isAnchorOld = anchorOffset != sentTrim.anchorOffset();
     if (isAnchorOld) {
       delayedTrims.add(new DelayedTrim(safeOffset, anchorOffset, nowNanos + computeDelayNanos()));
@@ -97,7 +105,7 @@ final class LogTrimmer {
       dueDeletionOffset = Math.max(dueDeletionOffset, due.anchorOffset());
     }
     if (diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
-      trimOffset = Math.max(trimOffset, safeOffset);
+      trimOffset = Math.max(trimOffset, Math.min(safeOffset, hold.offset()));
       deletionOffset = anchorOffset;
     } else if (hasSmallDisks) {
       dueOffset = Math.max(dueOffset, safeOffset);
@@ -107,7 +115,7 @@ final class LogTrimmer {
       dueOffset = Math.max(dueOffset, requestOffset + 1);
       dueDeletionOffset = anchorOffset;
     }
-    trimOffset = Math.max(trimOffset, leases.limitTrimOffset(dueOffset));
+    trimOffset = Math.max(trimOffset, leases.limitTrimOffset(Math.min(dueOffset, hold.offset())));
     deletionOffset =
         Math.max(
             deletionOffset, Math.min(dueDeletionOffset, leases.limitTrimOffset(dueDeletionOffset)));

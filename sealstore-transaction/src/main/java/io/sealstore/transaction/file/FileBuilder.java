@@ -3,6 +3,7 @@ package io.sealstore.transaction.file;
 import io.sealstore.log.client.UploadSource;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.StoredFile;
 import java.nio.ByteBuffer;
@@ -44,8 +45,9 @@ public final class FileBuilder implements AutoCloseable {
   }
 
   public void addVerdicts(VerdictPage page) {
-    byte[] encoded = RecordCodec.encode(page);
-    addBlock(TableImport.VERDICT_PAGE, encoded, 0, encoded.length);
+    byte[] encoded = RecordCodec.encode(page, page.getRequiredVersion());
+    long type = TableImport.VERDICT_PAGE + page.getRequiredVersion() - VersionRange.FIRST_VERSION;
+    addBlock(type, encoded, 0, encoded.length);
   }
 
   /** Adds the index. The result can be read until {@link #close}. */

@@ -1,6 +1,8 @@
 package io.sealstore.transaction.file;
 
+import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.transaction.replay.Replayer;
 import java.util.Arrays;
@@ -10,6 +12,8 @@ import java.util.function.Consumer;
 /** Imports a file of replay tables and verdicts. It yields no records. */
 public final class TableImport implements BlockScan {
   static final long TABLE_PART = 0;
+
+  /** The type of a page of version 4. Each later version has the next one. */
   static final long VERDICT_PAGE = 1;
 
   private final BlockCursor cursor;
@@ -32,11 +36,11 @@ public final class TableImport implements BlockScan {
   @Override
   public RecordBuffer runStep(int unusedMaxBytes) {
     while (!cursor.isFinished() && !cursor.needsFrames()) {
-      if (cursor.readBlock(block) == TABLE_PART) {
+      long type = cursor.readBlock(block);
+      if (type == TABLE_PART) {
         replayer.importPart(Entries.wrap(block.bytes).limit(block.size));
       } else {
-        history.accept(
-            RecordCodec.decode(VerdictPage.class, Arrays.copyOf(block.bytes, block.size)));
+        history.accept(decodePage(type - VERDICT_PAGE + VersionRange.FIRST_VERSION));
       }
     }
     return new RecordBuffer();
@@ -45,5 +49,13 @@ public final class TableImport implements BlockScan {
   @Override
   public boolean isFinished() {
     return cursor.isFinished();
+  }
+
+  private VerdictPage decodePage(long version) {
+    if (version < VersionRange.FIRST_VERSION || version > VersionRange.SUPPORTED.highest()) {
+      throw new MalformedDataException("a page of verdicts has the unknown version=" + version);
+    }
+    return RecordCodec.decode(
+        VerdictPage.class, Arrays.copyOf(block.bytes, block.size), (int) version);
   }
 }

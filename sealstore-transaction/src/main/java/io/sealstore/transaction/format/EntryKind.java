@@ -27,7 +27,9 @@ public enum EntryKind {
   /** Adds the {@link TimeHistory} of a backup, during its restore. */
   TIME_IMPORT,
   /** Names the files of the replay tables, or of a range of buckets (rule 11). */
-  FILE_MANIFEST;
+  FILE_MANIFEST,
+  /** The verdicts of earlier offsets, which a named feed may need (rule 18). Since version 5. */
+  VERDICT_ARCHIVE;
 
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;

@@ -78,7 +78,8 @@ final class LogInspectionService {
         offset,
         releases.getEpoch(offset),
         releases.isNoOp(offset),
-        offset >= state.getHistory().getFirstOffset(),
+        offset >= state.getHistory().getFirstOffset()
+            && state.getHistory().findArchive(offset) == null,
         verdicts == null ? List.of() : verdicts.skippedRecords(),
         digests == null ? List.of() : List.of(digests));
   }

@@ -47,6 +47,7 @@ public final class Reader {
   private final InspectionService inspections;
   private final VerdictPublisher verdicts;
   private final VerdictService verdictService;
+  private final NamedFeeds feeds;
   private final ReleaseTracker releases;
   private final LogTailer tailer;
   private final Checkpoints checkpoints;
@@ -79,9 +80,10 @@ public final class Reader {
     this.auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
     environment.addFlushHandler(FlushStage.READ_REPLIES, this::answerRequests);
     this.releases = new ReleaseTracker(context, /* isContinuous= */ true);
-    this.verdictService = new VerdictService(environment, releases, () -> state);
     var tags = new TagRange(shard.buckets().from(), shard.buckets().to());
     var fetcher = new EntryFetcher(context);
+    this.verdictService = new VerdictService(environment, releases, fetcher, () -> state);
+    this.feeds = new NamedFeeds(context, settings.checkpoints(), () -> state);
     new LogInspectionService(environment, releases, fetcher, () -> state);
     this.timeService = new LogTimeService(context, () -> state);
     var listener = new LogListener();
@@ -186,7 +188,7 @@ public final class Reader {
     restoreStartNanos = environment.getNanoTime();
     checkpoints.startRestore(
         trimOffset,
-        new CheckpointedState(state.getReplayer(), state.getStore(), state.getHistory()));
+        new CheckpointedState(state.getReplayer(), state.getStore(), feeds.createRetention()));
   }
 
   /** The phases overlap, so each one counts from the start of the restore. */
@@ -317,7 +319,9 @@ public final class Reader {
       if (kind == EntryKind.PAYLOAD_PART || kind == EntryKind.CHECKPOINT_CHUNK) {
         state.getHistory().addBulkOffset(offset);
       }
-      if (kind != EntryKind.BATCH) {
+      if (kind == EntryKind.VERDICT_ARCHIVE) {
+        feeds.handleEntry(epoch, offset, entry);
+      } else if (kind != EntryKind.BATCH) {
         checkpoints.handleEntry(epoch, offset, entry);
         timeService.handleEntry(epoch, offset);
       }

@@ -1,11 +1,15 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.protocol.transaction.EntryVerdicts;
-import io.sealstore.transaction.checkpoint.VerdictArchive;
+import io.sealstore.transaction.checkpoint.ArchiveEntries;
+import io.sealstore.transaction.checkpoint.ArchiveEntries.ArchiveHeader;
 import io.sealstore.transaction.file.VerdictPage;
+import io.sealstore.transaction.file.VerdictPage.Archive;
+import io.sealstore.transaction.file.VerdictPage.LogMark;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -16,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The verdicts and counter results of the untrimmed log, as far as this reader has replayed it. A
- * batch of plain commits takes no memory.
+ * batch of plain commits takes no memory, and neither does a range that is archived in the log.
  */
-final class VerdictHistory implements VerdictArchive {
+final class VerdictHistory {
   private static final int PAGE_ENTRY_COUNT = 256;
 
   private record StoredVerdicts(EntryVerdicts verdicts, int checksum) {}
@@ -28,6 +32,9 @@ final class VerdictHistory implements VerdictArchive {
 
   /** The parts and checkpoint chunks. They are large, and no commit has a position in them. */
   private final NavigableSet<Long> bulkOffsets = new TreeSet<>();
+
+  /** By first offset. They do not overlap, and memory has nothing of their ranges. */
+  private final NavigableMap<Long, Archive> archives = new TreeMap<>();
 
   private long firstOffset;
   private long firstReplayedOffset;
@@ -70,12 +77,14 @@ final class VerdictHistory implements VerdictArchive {
     }
   }
 
-  @Override
-  public List<VerdictPage> exportPages(long fromOffset) {
+  /** Returns the history from {@code fromOffset} on, with {@code marks} in its first page. */
+  List<VerdictPage> exportPages(long fromOffset, List<LogMark> marks) {
     long startOffset = Math.max(fromOffset, getFirstOffset());
     List<VerdictPage> pages = new ArrayList<>();
     long[] bulk = bulkOffsets.tailSet(startOffset).stream().mapToLong(Long::longValue).toArray();
-    pages.add(new VerdictPage(firstOffset, startOffset, List.of(), bulk));
+    List<Archive> archived =
+        archives.values().stream().filter(archive -> archive.toOffset() > startOffset).toList();
+    pages.add(new VerdictPage(firstOffset, startOffset, List.of(), bulk, archived, marks));
     verdictsByOffset.tailMap(startOffset).values().stream()
         .map(VerdictHistory::verifyVerdicts)
         .gather(Gatherers.windowFixed(PAGE_ENTRY_COUNT))
@@ -84,12 +93,59 @@ final class VerdictHistory implements VerdictArchive {
     return pages;
   }
 
-  @Override
-  public void importPage(VerdictPage page) {
+  void importPage(VerdictPage page) {
     firstReplayedOffset = page.firstOffset();
     discardBelow(page.firstClusterOffset());
     page.verdicts().forEach(this::addVerdicts);
     Arrays.stream(page.bulkOffsets()).forEach(bulkOffsets::add);
+    page.archives().forEach(archive -> archives.put(archive.fromOffset(), archive));
+  }
+
+  /** Returns an entry that archives the oldest verdicts in memory, of which there must be some. */
+  byte[] createArchiveEntry(long maxPageBytes) {
+    long fromOffset = verdictsByOffset.firstKey();
+    long toOffset = Math.min(findSourceEnd(fromOffset), verdictsByOffset.lastKey() + 1);
+    List<EntryVerdicts> verdicts = new ArrayList<>();
+    long pageBytes = 0;
+    for (StoredVerdicts stored : verdictsByOffset.headMap(toOffset).values()) {
+      if (pageBytes >= maxPageBytes) {
+        toOffset = stored.verdicts().offset();
+        break;
+      }
+      verdicts.add(verifyVerdicts(stored));
+      pageBytes += stored.verdicts().getHeapBytes();
+    }
+    long[] bulk =
+        bulkOffsets.subSet(fromOffset, toOffset).stream().mapToLong(Long::longValue).toArray();
+    return ArchiveEntries.encodeEntry(
+        new ArchiveHeader(fromOffset, toOffset), new VerdictPage(0, fromOffset, verdicts, bulk));
+  }
+
+  /** Frees the first part of a range that no earlier entry has archived. */
+  void addArchive(ArchiveHeader header, long entryOffset) {
+    long fromOffset = header.fromOffset();
+    while (findArchive(fromOffset) != null) {
+      fromOffset = findSourceEnd(fromOffset);
+    }
+    long toOffset = Math.min(Math.min(header.toOffset(), entryOffset), findSourceEnd(fromOffset));
+    if (fromOffset < toOffset) {
+      archives.put(fromOffset, new Archive(fromOffset, toOffset, entryOffset));
+      removeVerdicts(fromOffset, toOffset);
+    }
+  }
+
+  /** Returns null if memory has the verdicts of {@code offset}. */
+  @Nullable Archive findArchive(long offset) {
+    var entry = archives.floorEntry(offset);
+    return entry != null && offset < entry.getValue().toOffset() ? entry.getValue() : null;
+  }
+
+  /** Returns the end of the archive, or of the range in memory, that contains {@code offset}. */
+  long findSourceEnd(long offset) {
+    Archive archive = findArchive(offset);
+    return archive != null
+        ? archive.toOffset()
+        : Objects.requireNonNullElse(archives.higherKey(offset), Long.MAX_VALUE);
   }
 
   void addBulkOffset(long offset) {
@@ -102,16 +158,23 @@ final class VerdictHistory implements VerdictArchive {
 
   void discardBelow(long offset) {
     firstOffset = Math.max(firstOffset, offset);
-    bulkOffsets.headSet(firstOffset).clear();
-    while (!verdictsByOffset.isEmpty() && verdictsByOffset.firstKey() < firstOffset) {
-      sizeBytes -= verdictsByOffset.pollFirstEntry().getValue().verdicts().getHeapBytes();
+    removeVerdicts(0, firstOffset);
+    while (!archives.isEmpty() && archives.firstEntry().getValue().toOffset() <= firstOffset) {
+      archives.pollFirstEntry();
     }
   }
 
-  /** Returns null if {@code offset}, which must be known, holds nothing but plain commits. */
+  /** Returns null if {@code offset}, which must be in memory, holds nothing but plain commits. */
   @Nullable EntryVerdicts findVerdicts(long offset) {
     StoredVerdicts stored = verdictsByOffset.get(offset);
     return stored == null ? null : verifyVerdicts(stored);
+  }
+
+  private void removeVerdicts(long fromOffset, long toOffset) {
+    bulkOffsets.subSet(fromOffset, toOffset).clear();
+    Map<Long, StoredVerdicts> removed = verdictsByOffset.subMap(fromOffset, toOffset);
+    removed.values().forEach(stored -> sizeBytes -= stored.verdicts().getHeapBytes());
+    removed.clear();
   }
 
   private static EntryVerdicts verifyVerdicts(StoredVerdicts stored) {

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
+import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.log.EntryAddress;
 import io.sealstore.protocol.log.Layout;
@@ -11,10 +12,12 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.VerdictRange;
+import io.sealstore.transaction.file.VerdictPage.Archive;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +32,18 @@ final class VerdictService {
   private final ReleaseTracker releases;
   private final Supplier<ShardState> currentState;
   private final RequestQueue<VerdictRequest> queue;
+  private final ArchiveCache archives;
 
   VerdictService(
-      Environment environment, ReleaseTracker releases, Supplier<ShardState> currentState) {
+      Environment environment,
+      ReleaseTracker releases,
+      EntryFetcher fetcher,
+      Supplier<ShardState> currentState) {
     this.readerId = environment.getSelf().nodeId();
     this.releases = releases;
     this.currentState = currentState;
     this.queue = new RequestQueue<>(environment, MAX_QUEUED_BYTES, this::answerRequest);
+    this.archives = new ArchiveCache(environment, fetcher);
     environment.addMessageHandler(VerdictRequest.class, this::handleRequest);
     environment
         .getMetrics()
@@ -48,7 +56,9 @@ final class VerdictService {
   /** Answers the requests whose offset has been applied. */
   void answerRequests() {
     ShardState state = currentState.get();
-    if (state.getHistory().getFirstClusterOffset() < releases.getTrimOffset()) {
+    // Until replay starts, a worker thread may be importing the history.
+    if (state.getAppliedOffset() > 0
+        && state.getHistory().getFirstClusterOffset() < releases.getTrimOffset()) {
       state.getHistory().discardBelow(releases.getTrimOffset());
     }
     List<Waiter<VerdictRequest>> waiters = queue.removeReady(state.getAppliedSnapshot());
@@ -73,21 +83,29 @@ final class VerdictService {
           new Refusal(requestId, Refusal.Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL));
       return;
     }
+    VerdictHistory history = state.getHistory();
     long fromOffset = waiter.request.fromOffset();
-    long firstClusterOffset =
-        Math.max(state.getHistory().getFirstClusterOffset(), releases.getTrimOffset());
-    if (hasTrimmedPart(state.getHistory().findVerdicts(fromOffset))) {
-      firstClusterOffset = Math.max(firstClusterOffset, fromOffset + 1);
-    }
-    long firstOffset = Math.max(firstClusterOffset, state.getHistory().getFirstOffset());
+    long firstClusterOffset = Math.max(history.getFirstClusterOffset(), releases.getTrimOffset());
     // A restored checkpoint can be ahead of the releases that this node has received.
     long endOffset = Math.min(state.getAppliedOffset() + 1, releases.getEndOffset());
     endOffset = Math.min(endOffset - 1, waiter.request.lastOffset()) + 1;
-    boolean isKnown = firstOffset <= fromOffset && fromOffset < endOffset;
-    VerdictRange range =
-        isKnown
-            ? collectRange(state.getHistory(), fromOffset, endOffset)
-            : VerdictRange.ofEmpty(fromOffset);
+    VerdictRange range = VerdictRange.ofEmpty(fromOffset);
+    if (Math.max(firstClusterOffset, history.getFirstOffset()) <= fromOffset
+        && fromOffset < endOffset) {
+      Archive archive = history.findArchive(fromOffset);
+      VerdictHistory source = archive == null ? history : findPage(archive, waiter);
+      if (source == null) {
+        return;
+      }
+      if (hasTrimmedPart(source.findVerdicts(fromOffset))) {
+        firstClusterOffset = fromOffset + 1;
+      } else {
+        range =
+            collectRange(
+                source, fromOffset, Math.min(endOffset, history.findSourceEnd(fromOffset)));
+      }
+    }
+    long firstOffset = Math.max(firstClusterOffset, history.getFirstOffset());
     waiter.peer.send(
         new VerdictReply(
             waiter.request.requestId(),
@@ -97,6 +115,30 @@ final class VerdictService {
             firstOffset,
             firstClusterOffset,
             range));
+  }
+
+  /** Returns null if it has taken over the answer to {@code waiter}. */
+  private @Nullable VerdictHistory findPage(Archive archive, Waiter<VerdictRequest> waiter) {
+    VerdictHistory page = archives.findPage(archive.entryOffset());
+    if (page != null) {
+      return page;
+    }
+    Consumer<Boolean> onEnd =
+        isLoaded -> {
+          if (isLoaded) {
+            answerRequest(waiter);
+          } else {
+            String detail = "cannot read the verdicts at offset=" + archive.entryOffset() + " now";
+            waiter.peer.send(
+                new Refusal(waiter.request.requestId(), Refusal.Reason.OVERLOADED, detail));
+          }
+        };
+    if (archive.entryOffset() < releases.getEndOffset()) {
+      archives.loadPage(locateEntry(archive.entryOffset()), onEnd);
+    } else {
+      onEnd.accept(false);
+    }
+    return null;
   }
 
   private boolean hasTrimmedPart(@Nullable EntryVerdicts verdicts) {

@@ -1,11 +1,16 @@
 package io.sealstore.transaction.replay;
 
+import io.sealstore.FeedDefinition;
 import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.StoredFeed;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.FeedKeys;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +21,10 @@ final class CounterTable {
   private static final int SEGMENT_COUNT = 4096;
 
   private final @Nullable CounterSegment[] segments = new CounterSegment[SEGMENT_COUNT];
+
+  /** The valid definitions among the keys of the counters. */
+  private final Map<Key, FeedDefinition> feedsByKey = new TreeMap<>();
+
   private long counterCount;
   private long memoryBytes;
   private long exportBytes;
@@ -86,8 +95,21 @@ final class CounterTable {
     long previous = segment.setValue(key, value);
     int addedCount = (value != 0 ? 1 : 0) - (previous != 0 ? 1 : 0);
     counterCount += addedCount;
+    if (addedCount != 0 && FeedKeys.isFeedKey(key.getEncoded(), 0)) {
+      feedsByKey.compute(
+          key, (_, _) -> value == 0 ? null : FeedKeys.decodeDefinition(key.getSortKeyBytes()));
+    }
     memoryBytes += (long) addedCount * CounterSegment.computeCounterBytes(key);
     exportBytes += (long) addedCount * (Long.BYTES + Short.BYTES + key.getEncoded().length);
+  }
+
+  List<StoredFeed> listFeeds() {
+    return feedsByKey.entrySet().stream()
+        .map(feed ->
+            new StoredFeed(
+                feed.getValue(),
+                new Position(Math.clamp(getValue(feed.getKey()), 0, Long.MAX_VALUE - 1))))
+        .toList();
   }
 
   Queue<CounterSegment.Snapshot> takeSnapshot() {

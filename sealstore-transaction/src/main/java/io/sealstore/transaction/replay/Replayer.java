@@ -2,6 +2,7 @@ package io.sealstore.transaction.replay;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.StoredFeed;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
@@ -190,6 +191,11 @@ public final class Replayer {
   /** Returns the current value of the counter with this {@linkplain Key#toCounterKey key}. */
   public long getCounterValue(Key key) {
     return counters.getValue(key);
+  }
+
+  /** Returns the named feeds after the last batch (rule 18). */
+  public List<StoredFeed> listFeeds() {
+    return counters.listFeeds();
   }
 
   /** Returns whether a restore has begun and not finished. */

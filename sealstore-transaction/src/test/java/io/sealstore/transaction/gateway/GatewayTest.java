@@ -387,7 +387,7 @@ class GatewayTest {
     }
     sendRequests(
         IntStream.range(0, 100)
-            .mapToObj(index -> new ChangeRequest(index, NORMAL, 0, 10, List.of()))
+            .mapToObj(index -> new ChangeRequest(index, NORMAL, 0, 10, List.of(), ""))
             .toArray(Message[]::new));
 
     runMillis(1500);

@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
@@ -85,6 +86,7 @@ public final class RequestDispatcher {
     environment.addMessageHandler(ScanReply.class, this::handleReply);
     environment.addMessageHandler(TableScanReply.class, this::handleReply);
     environment.addMessageHandler(ChangeReply.class, this::handleReply);
+    environment.addMessageHandler(FeedReply.class, this::handleReply);
     environment.addMessageHandler(CommitReply.class, this::handleReply);
     environment.addMessageHandler(CloseKeyReply.class, this::handleReply);
     environment.addMessageHandler(ValidateReply.class, this::handleReply);

@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.ChangeFilter;
 import io.sealstore.Position;
 import io.sealstore.client.Change;
 import io.sealstore.client.ChangePage;
@@ -15,7 +16,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Reads one page of the change feed. Every copy of the request starts at the same position. */
 final class ChangeRead extends SingleRequest<ChangePage> {
@@ -28,17 +28,27 @@ final class ChangeRead extends SingleRequest<ChangePage> {
       TransactionOptions options,
       Position after,
       Position through,
-      Set<String> tables) {
+      ChangeFilter filter) {
     super(session, options);
     this.template =
         new ChangeRequest(
-            0, priority, after.value(), through.getOffset(), tables.stream().sorted().toList());
+            0,
+            priority,
+            after.value(),
+            through.getOffset(),
+            filter.tables(),
+            filter.partitionPrefix());
   }
 
   @Override
   protected ClientMessage createMessage(long requestId) {
     return new ChangeRequest(
-        requestId, priority, template.afterPosition(), template.lastOffset(), template.tables());
+        requestId,
+        priority,
+        template.afterPosition(),
+        template.lastOffset(),
+        template.tables(),
+        template.partitionPrefix());
   }
 
   @Override

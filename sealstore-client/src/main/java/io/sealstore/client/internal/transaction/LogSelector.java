@@ -3,6 +3,7 @@ package io.sealstore.client.internal.transaction;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.FeedReply;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -50,6 +51,7 @@ final class LogSelector implements Environment.LogMismatchHandler {
         || message instanceof ScanReply
         || message instanceof TableScanReply
         || message instanceof ChangeReply
+        || message instanceof FeedReply
         || message instanceof ValidateReply
         || message instanceof CommitReply
         || message instanceof LogReport;

@@ -1,7 +1,10 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.ChangeFilter;
+import io.sealstore.FeedDefinition;
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.StoredFeed;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncReservation;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -16,11 +19,12 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.client.internal.request.RequestChannel;
+import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedLookupRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -146,8 +150,24 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
 
   @Override
   public CompletableFuture<ChangePage> readChanges(
-      TransactionOptions options, Position after, Position through, Set<String> tables) {
-    return new ChangeRead(this, options, after, through, tables).startRequest();
+      TransactionOptions options, Position after, Position through, ChangeFilter filter) {
+    return new ChangeRead(this, options, after, through, filter).startRequest();
+  }
+
+  @Override
+  public CompletableFuture<StoredFeed> fetchFeed(TransactionOptions options, String name) {
+    return new FeedRequest(this, options, id -> new FeedLookupRequest(id, options.priority(), name))
+        .startRequest();
+  }
+
+  @Override
+  public CompletableFuture<StoredFeed> acknowledgeFeed(
+      TransactionOptions options, FeedDefinition feed, Position position) {
+    return new FeedRequest(
+            this,
+            options,
+            id -> new FeedAcknowledgementRequest(id, options.priority(), feed, position.value()))
+        .startRequest();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
@@ -189,6 +190,7 @@ public final class ClientCall implements Consumer<ClientMessage> {
           case CommitReply conflict -> conflict;
           case ReserveReply decision -> decision;
           case CloseKeyReply decision -> decision;
+          case FeedReply feed -> feed;
           case Refusal refusal ->
               new Refusal(requestId, refusal.reason(), refusal.detail(), refusal.passedMillis());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");

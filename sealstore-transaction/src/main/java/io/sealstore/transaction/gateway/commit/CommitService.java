@@ -52,6 +52,7 @@ public final class CommitService {
   public void addHandlers() {
     environment.addMessageHandler(CommitRequest.class, this::handleCommitRequest);
     environment.addMessageHandler(CloseKeyRequest.class, this::handleCloseKeyRequest);
+    new FeedPositions(admission, router, ownRecords).addHandlers(environment);
   }
 
   private void handleCommitRequest(Peer client, CommitRequest request) {

@@ -27,6 +27,7 @@ final class ChangeCollector {
   private final BatchEntry batch;
   private final long afterPosition;
   private final List<byte[]> tables;
+  private final byte[] partitionPrefix;
   private final MutationSink sink = this::addMutation;
   private final List<ChangeRow> rows = new ArrayList<>();
   private final LongArrayList commitTimesMillis = new LongArrayList();
@@ -37,6 +38,7 @@ final class ChangeCollector {
     this.batch = batch;
     this.afterPosition = request.afterPosition();
     this.tables = request.tables().stream().map(table -> table.getBytes(UTF_8)).toList();
+    this.partitionPrefix = request.partitionPrefix().getBytes(UTF_8);
   }
 
   List<ChangeRow> getRows() {
@@ -116,7 +118,9 @@ final class ChangeCollector {
   }
 
   private boolean isSelected(long position, byte[] bytes, int keyOffset) {
-    if (position <= afterPosition || Key.isInSystemTable(bytes, keyOffset)) {
+    if (position <= afterPosition
+        || Key.isInSystemTable(bytes, keyOffset)
+        || !Key.hasPartitionPrefix(bytes, keyOffset, partitionPrefix)) {
       return false;
     }
     for (int index = 0; index < tables.size(); index++) {

@@ -1,0 +1,174 @@
+package io.sealstore.transaction.reader;
+
+import io.sealstore.Position;
+import io.sealstore.StoredFeed;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.message.AdminMessage.FeedsReply;
+import io.sealstore.protocol.transaction.FeedKeys;
+import io.sealstore.protocol.transaction.FeedUsage;
+import io.sealstore.transaction.checkpoint.VerdictArchive;
+import io.sealstore.transaction.checkpoint.VerdictArchive.FeedHold;
+import io.sealstore.transaction.file.VerdictPage;
+import io.sealstore.transaction.file.VerdictPage.LogMark;
+import io.sealstore.transaction.replay.Replayer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Decides how much log and how many verdicts the named feeds of one {@link ShardState} keep (rule
+ * 18). The log is cut only at a mark, so no trim separates a split commit from its parts.
+ */
+final class FeedRetention implements VerdictArchive {
+  /**
+   * Checkpoints plan with less than this share, so the log stays below it with or without feeds.
+   */
+  private static final double MAX_CAPACITY_SHARE = 0.5;
+
+  /** A storage node indexes this much log in at most 384 MiB of heap. */
+  private static final long MAX_STRIPE_BYTES = 128L << 30;
+
+  private static final long RATE_WINDOW_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  private final NodeContext context;
+  private final DiskPressureTracker diskPressure;
+  private final ShardState state;
+  private final LogMarks marks = new LogMarks();
+
+  FeedRetention(NodeContext context, DiskPressureTracker diskPressure, ShardState state) {
+    this.context = context;
+    this.diskPressure = diskPressure;
+    this.state = state;
+  }
+
+  @Override
+  public List<VerdictPage> exportPages(long fromOffset) {
+    List<StoredFeed> feeds = state.getReplayer().listFeeds();
+    long startOffset =
+        feeds.stream().mapToLong(FeedRetention::getNextOffset).reduce(fromOffset, Math::min);
+    return state
+        .getHistory()
+        .exportPages(startOffset, mayWriteFeedFormats() ? marks.listMarks() : List.of());
+  }
+
+  @Override
+  public void importPage(VerdictPage page) {
+    state.getHistory().importPage(page);
+    page.marks().forEach(marks::addMark);
+  }
+
+  @Override
+  public FeedHold updateHold(long safeOffset) {
+    LogMark now = createMark();
+    marks.discardBelow(state.getHistory().getFirstClusterOffset());
+    if (!state.getReplayer().hasParts()) {
+      marks.addMark(now);
+    }
+    long holdOffset = Long.MAX_VALUE;
+    List<String> feedNames = new ArrayList<>();
+    for (StoredFeed feed : state.getReplayer().listFeeds()) {
+      long offset = getNextOffset(feed) < safeOffset ? findHoldOffset(feed, now) : safeOffset;
+      if (offset < safeOffset) {
+        holdOffset = Math.min(holdOffset, offset);
+        feedNames.add(feed.definition().name());
+      }
+    }
+    return new FeedHold(holdOffset, feedNames);
+  }
+
+  /** A restore can bring feeds into a cluster whose version lacks their formats. */
+  boolean mayWriteFeedFormats() {
+    return context.layouts().getLayout().clusterVersion() >= FeedKeys.FIRST_VERSION
+        && !state.getReplayer().listFeeds().isEmpty();
+  }
+
+  FeedsReply createReply(long requestId) {
+    LogMark now = createMark();
+    LogMark rateStart =
+        marks
+            .findLastOfPrefix(mark -> now.timeMillis() - mark.timeMillis() >= RATE_WINDOW_MILLIS)
+            .filter(mark -> mark.timeMillis() > 0)
+            .or(() -> marks.findFirst(mark -> mark.timeMillis() > 0))
+            .orElse(now);
+    double seconds = Math.max(1, (now.timeMillis() - rateStart.timeMillis()) / 1000.0);
+    return new FeedsReply(
+        requestId,
+        state.getAppliedSnapshot(),
+        computeLimitBytes(),
+        (long) (countDiskBytes(rateStart, now) / seconds),
+        state.getReplayer().listFeeds().stream()
+            .map(feed -> measureUsage(feed, now))
+            .sorted(Comparator.comparing(usage -> usage.definition().name()))
+            .toList());
+  }
+
+  /** An overtaken feed keeps its retention too, so that a new scan can continue with the feed. */
+  private long findHoldOffset(StoredFeed feed, LogMark now) {
+    long expiredMillis = now.timeMillis() - feed.definition().retentionMillis();
+    long offset =
+        marks
+            .findLastOfPrefix(
+                mark -> mark.offset() < getNextOffset(feed) || mark.timeMillis() <= expiredMillis)
+            .map(mark -> mark.offset() + 1)
+            .orElse(0L);
+    return Math.max(
+        Math.max(offset, findSpaceOffset(now)), state.getHistory().getFirstClusterOffset());
+  }
+
+  /** Returns the lowest offset from which the log fits the feeds' share of the disks. */
+  private long findSpaceOffset(LogMark now) {
+    if (diskPressure.isFull()) {
+      return Long.MAX_VALUE;
+    }
+    long limitBytes = computeLimitBytes();
+    Predicate<LogMark> fitsLimit = mark -> countDiskBytes(mark, now) <= limitBytes;
+    return marks.findLastOfPrefix(fitsLimit.negate()).isEmpty()
+        ? 0
+        : marks.findFirst(fitsLimit).map(mark -> mark.offset() + 1).orElse(Long.MAX_VALUE);
+  }
+
+  private FeedUsage measureUsage(StoredFeed feed, LogMark now) {
+    long nextOffset = getNextOffset(feed);
+    LogMark after = marks.findFirst(mark -> mark.offset() >= nextOffset).orElse(now);
+    LogMark before = marks.findLastOfPrefix(mark -> mark.offset() < nextOffset).orElse(after);
+    long lagMillis =
+        after.timeMillis() == 0 ? 0 : Math.max(0, now.timeMillis() - after.timeMillis());
+    double heldBytes = countDiskBytes(before, now);
+    double usedShare =
+        Math.max(
+            (double) lagMillis / feed.definition().retentionMillis(),
+            heldBytes / Math.max(1, computeLimitBytes()));
+    boolean isOvertaken = nextOffset < state.getHistory().getFirstOffset();
+    return new FeedUsage(
+        feed.definition(),
+        feed.position().value(),
+        isOvertaken,
+        lagMillis,
+        (long) heldBytes,
+        isOvertaken ? 100 : (int) (100 * Math.min(1, usedShare)));
+  }
+
+  private long computeLimitBytes() {
+    return Math.min(
+        (long) (MAX_CAPACITY_SHARE * diskPressure.getBudget().capacityBytes()),
+        MAX_STRIPE_BYTES * context.getTopology().stripeCount());
+  }
+
+  private double countDiskBytes(LogMark from, LogMark to) {
+    return (to.logBytes() - from.logBytes())
+        + (double) (to.offset() - from.offset()) * diskPressure.getBudget().entryOverheadBytes();
+  }
+
+  private LogMark createMark() {
+    Replayer replayer = state.getReplayer();
+    return new LogMark(
+        state.getAppliedOffset(), replayer.getLogBytes(), replayer.getLogTime().millis());
+  }
+
+  private static long getNextOffset(StoredFeed feed) {
+    return Position.getOffset(feed.position().value() + 1);
+  }
+}
