@@ -79,21 +79,40 @@ class LazyLoadScenarioTest {
   }
 
   @Test
-  void loadsRecordsWhileReplayIsDelayed() {
+  void replaysBeforeItLoads() {
     reader.kill();
     IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 50));
     MessageRule heldEntries = cluster.holdMessages(LogMessage.StoredEntries.class);
     reader.start();
 
     cluster.runFor(Duration.ofSeconds(3));
-    assertThat(reader.getMetric("reader_loading")).isZero();
-    assertThat(reader.getMetric("reader_records")).isGreaterThan(RECORD_COUNT);
-    assertThat(reader.getMetric("reader_serving")).isZero();
+    assertThat(reader.getMetric("reader_loading")).isOne();
     heldEntries.releaseMessages();
 
     waitUntilLoaded();
-    assertRecordsAreReadable();
     assertThat(reader.getCounter("restore_restarts")).isZero();
+  }
+
+  @Test
+  void loadsAsManyBytesAsItReplays() {
+    reader.kill();
+    IntStream.range(0, 60).forEach(index -> client.commitRecord(index % RECORD_COUNT, 4000));
+    long heldOffset = cluster.getLogOracle().getEndOffset();
+    IntStream.range(0, 20).forEach(index -> client.commitRecord(index, 4000));
+    MessageRule heldFetches =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof LogMessage.ReadEntries read
+                    && read.offsets()[0] >= heldOffset);
+    reader.start();
+
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(reader.getMetric("reader_serving")).isZero();
+    assertThat(reader.getMetric("reader_loading")).isZero();
+    heldFetches.releaseMessages();
+
+    assertRecordsAreReadable();
   }
 
   @Test

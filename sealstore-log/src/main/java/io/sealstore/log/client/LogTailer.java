@@ -128,6 +128,10 @@ public final class LogTailer {
     buffer.clear();
   }
 
+  public boolean isRunning() {
+    return isRunning;
+  }
+
   /** Returns the offset that is delivered next. */
   public long getNextOffset() {
     return nextOffset;

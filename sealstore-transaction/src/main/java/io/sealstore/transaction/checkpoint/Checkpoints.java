@@ -228,6 +228,11 @@ public final class Checkpoints {
           }
 
           @Override
+          public boolean isCatchingUp() {
+            return !health.isReaderServing && tailer.isRunning() && tailer.getLag() > 0;
+          }
+
+          @Override
           public void handleMissingFile() {
             abortRestore(releases.getTrimOffset());
           }

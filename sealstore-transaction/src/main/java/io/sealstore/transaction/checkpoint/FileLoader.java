@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Loads the files of one restore from the storage nodes. Replay waits only for the tables.
  * Meanwhile and during the replay, scans load all records, and lookups load the partitions that
  * reads wait for.
+ *
+ * <p>Scans and replay share the event loop, the store and the links. Until replay has caught up,
+ * the scans get one byte for each byte of the log, so its duration does not grow with the records.
  */
 final class FileLoader {
   /** Each has at most one step in the store's queue, where it delays reads and replay. */
@@ -37,6 +40,9 @@ final class FileLoader {
 
     /** No storage node returns a file. A newer checkpoint may have replaced it. */
     void handleMissingFile();
+
+    /** Returns whether replay is running, and too far behind for reads. */
+    boolean isCatchingUp();
   }
 
   /** What all loads of a reader share. */
@@ -56,6 +62,9 @@ final class FileLoader {
 
   /** The digest that the writers had for the chunks and the finished scans. */
   private long expectedDigest;
+
+  /** While replay catches up, the size of the log from which the next scan may start. */
+  private long nextScanLogBytes;
 
   private boolean hasTables;
 
@@ -126,6 +135,12 @@ final class FileLoader {
   /** Starts the next scans, if earlier ones have ended. */
   void continueScans() {
     while (scansByBuckets.size() < MAX_SCAN_COUNT && !waitingScans.isEmpty()) {
+      if (hasTables && listener.isCatchingUp()) {
+        if (state.replayer().getLogBytes() < nextScanLogBytes) {
+          return;
+        }
+        nextScanLogBytes += estimatePlainBytes(waitingScans.element());
+      }
       Source source = waitingScans.remove();
       scansByBuckets.put(
           source.buckets(),
@@ -152,10 +167,8 @@ final class FileLoader {
   private void addSource(Source source) {
     BucketRange buckets = source.buckets();
     sourcesByFirstBucket.put(buckets.from(), source);
-    long plainBytes =
-        getLayers(source).stream().mapToLong(layer -> layer.estimatePlainBytes(buckets)).sum();
     long scanBytes = (long) STEPS_PER_SCAN * services.settings().stepBytes();
-    int count = Math.clamp(plainBytes / scanBytes, 1, buckets.getBucketCount());
+    int count = Math.clamp(estimatePlainBytes(source) / scanBytes, 1, buckets.getBucketCount());
     for (int index = 0; index < count; index++) {
       int from = buckets.from() + index * buckets.getBucketCount() / count;
       int to = buckets.from() + (index + 1) * buckets.getBucketCount() / count;
@@ -165,6 +178,7 @@ final class FileLoader {
 
   private void finishTables() {
     hasTables = true;
+    nextScanLogBytes = state.replayer().getLogBytes();
     listener.handleTablesLoaded();
   }
 
@@ -182,6 +196,12 @@ final class FileLoader {
     overtakenLookups.values().forEach(Fetch::cancel);
     overtakenLookups.clear();
     store.finishBuckets(buckets);
+  }
+
+  private static long estimatePlainBytes(Source source) {
+    return getLayers(source).stream()
+        .mapToLong(layer -> layer.estimatePlainBytes(source.buckets()))
+        .sum();
   }
 
   private static List<CheckpointFile> getLayers(Source source) {
