@@ -65,6 +65,7 @@ public final class LogAppender {
   private final AppendWindow window = new AppendWindow();
   private final OnDemandTimer timer;
   private final Counter lossCount;
+  private final Counter slowTransferCount;
   private final int gatewayIndex;
   private int gatewayCount;
   private long stagedCount;
@@ -83,6 +84,10 @@ public final class LogAppender {
     this.transfers = new TransferTracker(context);
     this.lossCount =
         environment.getMetrics().getCounter("append_losses", "Entries that were appended again");
+    this.slowTransferCount =
+        environment
+            .getMetrics()
+            .getCounter("append_slow_transfers", "Entries whose offset waited for a slow link");
     environment.addMessageHandler(Bound.class, (_, bound) -> handleBound(bound));
     environment.addMessageHandler(Grant.class, this::handleGrant);
     environment.addMessageHandler(Filled.class, (_, filled) -> handleFilled(filled));
@@ -251,7 +256,9 @@ public final class LogAppender {
     var request =
         new BindRequest(batch, stripeIndex, append.getRecordCount(), append.mayUseReserve());
     if (awaitsTransfer) {
-      transfers.awaitTransfer(requestId, stripe, () -> bindTransferredEntry(append, request));
+      long sendNanos = environment.getNanoTime();
+      transfers.awaitTransfer(
+          requestId, stripe, () -> bindTransferredEntry(append, request, sendNanos));
     } else {
       sendToSequencer(request);
     }
@@ -259,7 +266,12 @@ public final class LogAppender {
   }
 
   /** A transfer can take seconds. No bind names a withdrawn entry, so it has no effect. */
-  private void bindTransferredEntry(Append append, BindRequest request) {
+  private void bindTransferredEntry(Append append, BindRequest request, long sendNanos) {
+    if (append.getEntryBytes() < context.staging().transferBytes()
+        && append.getRecordCount() != Append.EXCLUSIVE) {
+      slowTransferCount.increment();
+      transferTimeout.recordAwaitedTransfer(environment.getNanoTime() - sendNanos);
+    }
     if (append.tryWithdraw()) {
       requests.remove(request.batch().requestId());
     } else {

@@ -2,6 +2,7 @@ package io.sealstore.log.client;
 
 import io.sealstore.protocol.runtime.AppendTiming;
 import io.sealstore.protocol.runtime.Backoff;
+import io.sealstore.protocol.runtime.Timing;
 
 /** The part of a request's timeout that grows with its size. It adapts to a slow link. */
 final class TransferTimeout {
@@ -14,7 +15,13 @@ final class TransferTimeout {
   private static final Backoff NANOS_PER_BYTE =
       Backoff.ofDoublings(AppendTiming.TRANSFER_NANOS_PER_BYTE, 6);
 
+  /** Awaiting a shorter transfer costs more, in a round trip, than its offset would hold back. */
+  private static final long SHORT_TRANSFER_NANOS = Timing.RETRY_INTERVAL_NANOS;
+
+  private static final int MAX_SHORT_TRANSFER_COUNT = 16;
+
   private long nanosPerByte = NANOS_PER_BYTE.initialNanos();
+  private int shortTransferCount;
 
   long computeTimeoutNanos(long sentBytes) {
     return sentBytes * nanosPerByte;
@@ -41,7 +48,23 @@ final class TransferTimeout {
 
   void recordReply(long sentBytes, long latencyNanos) {
     if (latencyNanos < computeTimeoutNanos(sentBytes) / 4) {
-      nanosPerByte = Math.max(nanosPerByte / 2, NANOS_PER_BYTE.initialNanos());
+      halveAllowance();
     }
+  }
+
+  /**
+   * Notes a transfer that was awaited because the link seemed slow. On a long round trip no reply
+   * disproves that, since a sender that does not fill its link measures only its own rate.
+   */
+  void recordAwaitedTransfer(long durationNanos) {
+    shortTransferCount = durationNanos < SHORT_TRANSFER_NANOS ? shortTransferCount + 1 : 0;
+    if (shortTransferCount == MAX_SHORT_TRANSFER_COUNT) {
+      shortTransferCount = 0;
+      halveAllowance();
+    }
+  }
+
+  private void halveAllowance() {
+    nanosPerByte = Math.max(nanosPerByte / 2, NANOS_PER_BYTE.initialNanos());
   }
 }

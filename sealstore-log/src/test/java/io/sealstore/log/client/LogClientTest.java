@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.log.BatchSlots;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.log.TestNetwork;
 import io.sealstore.log.TestNode;
 import io.sealstore.protocol.log.Member;
@@ -12,6 +13,7 @@ import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
+import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
@@ -161,6 +163,36 @@ class LogClientTest {
     }
   }
 
+  /** A probe that takes 50 ms cannot tell a slow link from a long round trip or a busy node. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 120})
+  void stopsAwaitingTransfersThatAreShort(int transferMillis) {
+    var appender = new LogAppender(client.context.withStaging(StagingSettings.ofInterval(0)));
+    appender.startAppend(createAppend("lost", 100_000));
+    network.advanceTime(1);
+    bindLastRequest(1);
+    sequencer.sendMessage(client, new Filled(1, 1));
+    network.advanceTime(50);
+    confirmLastRequest();
+    network.advanceTime(1000);
+
+    int awaitedCount = 0;
+    for (; awaitedCount < 100; awaitedCount++) {
+      Append append = createAppend("next", 100_000);
+      appender.startAppend(append);
+      network.advanceTime(transferMillis);
+      if (!sequencer.takeMessages(BindRequest.class).isEmpty()) {
+        break;
+      }
+      confirmLastRequest();
+      bindLastRequest(awaitedCount + 2);
+      appender.completeAppend(append);
+    }
+
+    assertThat(awaitedCount).isEqualTo(transferMillis == 20 ? 16 : 100);
+    assertThat(events).containsExactly("lost");
+  }
+
   @Test
   void answersBarrierOnlyFromLaterRoundWithNamedQuorum() {
     var barrier = new ReadBarrier(client.context, 0, new BatchSlots(client.context));
@@ -282,6 +314,18 @@ class LogClientTest {
   private void sendGrant(GrantRequest request, long offset) {
     sequencer.sendMessage(
         client, new Grant(1, request.incarnation(), request.requestId(), offset, new byte[0]));
+  }
+
+  private void bindLastRequest(long offset) {
+    long requestId = sequencer.takeMessages(BindRequest.class).getLast().batch().requestId();
+    sequencer.sendMessage(client, new Bound(1, requestId, offset, new byte[0]));
+  }
+
+  private void confirmLastRequest() {
+    long requestId = replica.takeMessages(ConfirmRequest.class).getLast().requestId();
+    for (String id : List.of("s1", "s2")) {
+      replica.sendMessage(client, new Confirm(requestId, createMember(id), 0));
+    }
   }
 
   private void sendEntries(ReadEntries request) {
