@@ -265,15 +265,25 @@ class LogClientTest {
     List<ReadEntries> window = List.copyOf(requests);
     requests.clear();
 
-    // The replies after a missing one are buffered, and do not move the window.
-    window.subList(2, window.size()).forEach(this::sendEntries);
-    assertThat(requests).isEmpty();
+    assertThat(window).hasSize(6);
 
-    // 1,024 of the entries can be delivered, while 20 MB remain buffered.
+    // The replies after a missing one are buffered, and do not move the window of 12 fetches.
+    List<ReadEntries> answered = window.subList(2, window.size());
+    for (int expectedCount : new int[] {4, 2, 0}) {
+      answered.forEach(this::sendEntries);
+      network.advanceTime(1);
+      assertThat(requests).hasSize(expectedCount);
+      answered = List.copyOf(requests);
+      requests.clear();
+    }
+
+    // 1,024 of the entries can be delivered, while 50 MB remain buffered.
     sendEntries(window.getFirst());
     network.advanceTime(1);
     assertThat(events).hasSize(1024);
-    assertThat(requests).extracting(request -> request.offsets()[0]).containsExactly(6L * 1024 + 1);
+    assertThat(requests)
+        .extracting(request -> request.offsets()[0])
+        .containsExactly(12L * 1024 + 1);
   }
 
   @ParameterizedTest
