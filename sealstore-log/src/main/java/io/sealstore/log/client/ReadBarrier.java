@@ -3,6 +3,7 @@ package io.sealstore.log.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Key;
+import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
@@ -14,6 +15,7 @@ import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadBarrier {
   private static final int MAX_ROUND_COUNT = 4;
 
-  /** After this time without a result, every replica is asked instead of only f+1. */
+  /** After this time without a quorum, every replica is asked instead of only f+1. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
   /** How long a confirmed round waits for more clocks if those that it has disagree. */
@@ -107,6 +109,7 @@ public final class ReadBarrier {
     final ClockReadings clocks;
 
     long resendNanos;
+    int askedReplicaMask;
     long watermark;
     byte[] unwrittenCounts = {};
     boolean hasClockTimer;
@@ -125,7 +128,6 @@ public final class ReadBarrier {
       this.startNanos = startNanos;
       this.startOffset = startOffset;
       this.callers = callers;
-      this.resendNanos = startNanos + HEDGE_DELAY_NANOS;
     }
   }
 
@@ -140,6 +142,10 @@ public final class ReadBarrier {
   private final OnDemandTimer timeoutTimer;
   private final Counter roundCount;
   private final Counter stripeChangeCount;
+
+  /** Follows the sequencer's latency. A fixed one would double its load on a slow network. */
+  private final AdaptiveTimeout resendTimeout =
+      new AdaptiveTimeout(new Backoff(HEDGE_DELAY_NANOS, Timing.RETRY_INTERVAL_NANOS));
 
   /** Oldest first, and all of the current layout. */
   private final Deque<Round> rounds = new ArrayDeque<>();
@@ -249,6 +255,7 @@ public final class ReadBarrier {
               stripeIndex,
               nextCallers,
               new ClockReadings(layout.tolerance(), replicaCount));
+      round.resendNanos = round.startNanos + resendTimeout.getTimeoutNanos();
       nextCallers = nextCallers.createSuccessor();
       rounds.addLast(round);
       roundCount.increment();
@@ -282,6 +289,7 @@ public final class ReadBarrier {
   private void sendConfirmRequests(Round round, int replicaMask) {
     Layout layout = context.layouts().getLayout();
     List<Member> replicas = getStripe(round).members();
+    round.askedReplicaMask |= replicaMask;
     for (int index = 0; index < replicas.size(); index++) {
       if ((replicaMask & 1 << index) != 0) {
         environment
@@ -300,11 +308,21 @@ public final class ReadBarrier {
     if (isConfirmationOverdue(nowNanos) && tryLeaveStripe(nowNanos)) {
       return;
     }
+    if (!isConfirmed(oldest) && nowNanos - oldest.startNanos >= HEDGE_DELAY_NANOS) {
+      rounds.forEach(this::hedgeRound);
+    }
     if (nowNanos >= oldest.resendNanos) {
       oldest.resendNanos = nowNanos + Timing.RETRY_INTERVAL_NANOS;
       sendRequests(rounds.getLast(), ALL_REPLICAS);
     }
     resendTimer.arm(Math.min(HEDGE_DELAY_NANOS, oldest.resendNanos - nowNanos));
+  }
+
+  /** A round that a later one overtakes loses its write bounds, so each gets its own replies. */
+  private void hedgeRound(Round round) {
+    if (!isConfirmed(round)) {
+      sendConfirmRequests(round, ~round.askedReplicaMask);
+    }
   }
 
   /** Only the newest round is resent, so all callers depend on its confirmation. */
@@ -348,7 +366,9 @@ public final class ReadBarrier {
   private void handleWatermark(Peer unusedSender, Watermark reply) {
     Round round = findRound(reply.requestId());
     if (round != null) {
-      slots.recordRoundTrip(environment.getNanoTime() - round.startNanos);
+      long latencyNanos = environment.getNanoTime() - round.startNanos;
+      slots.recordRoundTrip(latencyNanos);
+      resendTimeout.recordLatency(latencyNanos);
       round.watermark = reply.watermark();
       round.unwrittenCounts = reply.unwrittenCounts();
       finishIfConfirmed(round);

@@ -194,6 +194,45 @@ class LogClientTest {
   }
 
   @Test
+  void asksSequencerOncePerBarrierAtItsUsualLatency() {
+    var barrier = new ReadBarrier(client.context, 0, new BatchSlots(client.context));
+    List<Integer> requestCounts = new ArrayList<>();
+
+    for (int index = 0; index < 50; index++) {
+      startRound(barrier);
+      confirmLastRequest();
+      network.advanceTime(15);
+      List<WatermarkRequest> requests = sequencer.takeMessages(WatermarkRequest.class);
+      requestCounts.add(requests.size());
+      sequencer.sendMessage(client, new Watermark(requests.getLast().requestId(), 8, new byte[0]));
+    }
+
+    assertThat(events).hasSize(50);
+    assertThat(requestCounts).startsWith(2).endsWith(1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+  }
+
+  @Test
+  void asksThirdReplicaForEveryUnconfirmedRound() {
+    var thirdReplica = new TestNode(network, "s3");
+    var barrier = new ReadBarrier(client.context, 0, new BatchSlots(client.context));
+    startRound(barrier);
+    confirmLastRequest();
+    long requestId = sequencer.takeMessages(WatermarkRequest.class).getLast().requestId();
+    sequencer.sendMessage(client, new Watermark(requestId, 8, new byte[0]));
+    network.advanceTime(20);
+    assertThat(thirdReplica.takeMessages(ConfirmRequest.class)).hasSize(1);
+
+    startRound(barrier);
+    startRound(barrier);
+    assertThat(thirdReplica.takeMessages(ConfirmRequest.class)).isEmpty();
+    network.advanceTime(10);
+
+    assertThat(thirdReplica.takeMessages(ConfirmRequest.class))
+        .extracting(ConfirmRequest::requestId)
+        .contains(requestId + 1, requestId + 2);
+  }
+
+  @Test
   void answersBarrierOnlyFromLaterRoundWithNamedQuorum() {
     var barrier = new ReadBarrier(client.context, 0, new BatchSlots(client.context));
     barrier.requestBarrier(offset -> events.add("first " + offset), () -> events.add("timeout"));
@@ -324,6 +363,11 @@ class LogClientTest {
   private void sendGrant(GrantRequest request, long offset) {
     sequencer.sendMessage(
         client, new Grant(1, request.incarnation(), request.requestId(), offset, new byte[0]));
+  }
+
+  private void startRound(ReadBarrier barrier) {
+    barrier.requestBarrier(offset -> events.add("offset " + offset), () -> events.add("timeout"));
+    sequencer.sendMessage(client, new Filled(1, 1)); // Any event causes a flush.
   }
 
   private void bindLastRequest(long offset) {
