@@ -34,7 +34,8 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Failure detection](decisions/failure-detection.md): **superseded** in part by [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Fairness on hot keys](decisions/fairness.md)
 - [Thousands of HTTP feed subscribers](decisions/feed-subscribers.md)
-- [Shared frames and socket threads](decisions/frames-and-socket-threads.md)
+- [Shared frames and socket threads](decisions/frames-and-socket-threads.md): **superseded** in part by the next entry
+- [The gateway's socket thread, and its packets](decisions/gateway-socket-thread.md)
 - [The collector and the heap](decisions/garbage-collection.md)
 - [A gateway's requests in batches, and what limits the baseline](decisions/gateway-batches.md)
 - [Leaving a slow gateway](decisions/gateway-failover.md): **superseded** in part by [Racing connections](decisions/racing-connections.md)

@@ -172,4 +172,14 @@ Each workload was measured for only 1 to 3 s on servers that were still compilin
 Over the 101 rows of `bench-api`, the geometric mean of the median latencies is 0.81 times that of 0.3.0. Three rows are over 10% slower: a put if a value matches (2.8 to 3.9 ms),
 the deletion of 100 keys by prefix (35 to 46 ms) and a shuffled load of 30,000 records (392 to 456 ms). The short commands took 0.63 to 0.83 s before, and 0.68 to 0.96 s now.
 
-**Open.** `contended` is a fifth slower, and HTTP scans about 15%. Neither was profiled.
+**Open.** `contended` is a fifth slower. It was not profiled.
+
+**HTTP scans are not slower once they are compiled.** The two versions ran side by side, each with one gateway and one reader, and `wrk` scanned 100 records per request.
+
+| 256 connections | 0.3.0 | 0.4.0 |
+|---|--:|--:|
+| Scans per second: the first 2 s, the next 2 s, and after 14 s | 2,200; 5,500; 15,900 | 2,700; 5,100; 16,500 |
+| CPU per scan after 14 s, us: HTTP threads, gateway's loop, reader | 92, 19, 27 | 93, 16, 27 |
+
+The rate grows sevenfold while the scan's code is compiled, which `onsale` does not prepare, and the table above fell into that time. With 16 connections, 0.4.0 scanned 3.5% less:
+a lone scan costs the reader 8 us more, for the handoff to its store's thread. A third of the gateway's time is JSON.

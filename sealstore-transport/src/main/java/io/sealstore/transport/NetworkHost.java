@@ -245,7 +245,15 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   @Override
   public long measureSocketDelayNanos() {
-    return ioThreads.measureClientDelayNanos();
+    long delayNanos = ioThreads.measureClientDelayNanos();
+    if (delayNanos > 0) {
+      environment
+          .getMetrics()
+          .getHistogram(
+              "transport_socket_delay", "A request's and its reply's wait for a socket thread")
+          .recordDuration(delayNanos, 1);
+    }
+    return delayNanos;
   }
 
   /** Returns a peer with a connection of its own, which the caller must disconnect at shutdown. */
