@@ -29,10 +29,19 @@ final class CheckpointCommand implements Callable<Integer> {
       description = "How long to wait for completion (default: ${DEFAULT-VALUE}).")
   int timeoutSeconds = 600;
 
+  @Option(
+      names = "--erase",
+      description = "Run it twice, which also deletes the log files that the first trims in part.")
+  boolean shouldErase;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
-      CheckpointReply reply = admin.runCheckpoint(Duration.ofSeconds(timeoutSeconds));
+      Duration timeout = Duration.ofSeconds(timeoutSeconds);
+      if (shouldErase) {
+        var _ = admin.runCheckpoint(timeout);
+      }
+      CheckpointReply reply = admin.runCheckpoint(timeout);
       long trimOffset = reply.trimOffset();
       TrimReport report = TrimReport.fetchReport(admin, trimOffset);
       List<String> nodeIds = report.untrimmedNodeIds();

@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The procedure of docs/backup.md that removes a deleted value from the storage nodes' files. */
 class ErasureScenarioTest {
@@ -68,6 +67,14 @@ class ErasureScenarioTest {
   @Test
   void erasesValueByRestartAndCheckpoint() throws IOException {
     restartStorageNodes();
+    runCheckpoint();
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasesValueByTwoCheckpointsWithoutRestart() throws IOException {
+    runCheckpoint();
     runCheckpoint();
 
     assertThat(listFilesWithValue()).isEmpty();
@@ -141,8 +148,8 @@ class ErasureScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("spare-keeps-deleted-value: the checkpoint precedes the end of the repair")
-  void erasesValueFromReplicaThatIsRepairedDuringCheckpoint() throws IOException {
+  void erasesValueFromReplicaThatIsRepairedDuringSecondCheckpoint() throws IOException {
+    runCheckpoint();
     runCheckpointDuringRepair();
 
     assertThat(listFilesWithValue()).isEmpty();
@@ -157,9 +164,6 @@ class ErasureScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "interrupted-repair-keeps-deleted-value",
-      withExceptions = AssertionError.class)
   void erasesValueFromSpareThatLeftDuringRepair() throws IOException {
     restartStorageNodes();
     drainSpareDuringRepair(/* isValueTrimmed= */ false);

@@ -91,6 +91,34 @@ class LogCapacityScenarioTest {
     assertThat(getStoredBytes(0)).isCloseTo(getStoredBytes(1), within(DATA_BYTES / 4));
   }
 
+  /** The nodes start one by one, and each could replace a full member. */
+  @Test
+  void addsStripeWhileDisksAreFull() {
+    startCluster(1, settings -> settings.withLogCapacity(DATA_BYTES));
+    List<SimulatedNode> replicas = cluster.getReplicas(0);
+    int recordCount = 0;
+    while (cluster.tryPollUntil(() -> !isFull(replicas.getFirst()), Duration.ofSeconds(10))) {
+      var _ = client.startCommit(recordCount++, RECORD_BYTES);
+      cluster.runFor(COMMIT_INTERVAL);
+    }
+
+    cluster.reloadTopology(ClusterSpec.of(1, 2, 1, 0).topology());
+    for (SimulatedNode node : cluster.getNodes(Role.STORAGE).subList(3, 6)) {
+      node.start();
+      cluster.runFor(Duration.ofSeconds(4));
+    }
+
+    assertThat(cluster.getLayout().stripes()).hasSize(2);
+    assertThat(cluster.getReplicas(0)).isEqualTo(replicas);
+    cluster.pollUntil(
+        "no disk is full", () -> cluster.getNodes(Role.STORAGE).stream().noneMatch(this::isFull));
+    client.commitRecord(recordCount, RECORD_BYTES);
+  }
+
+  private boolean isFull(SimulatedNode node) {
+    return node.getHealth().storage().isDiskFull();
+  }
+
   /** The readers' uploads are held, so the checkpoint falls behind until the disks are full. */
   @Test
   void refusesCommitsByPriorityBeforeDisksAreFull() {

@@ -61,17 +61,23 @@ class SlowSpareScenarioTest {
     assertThat(cluster.getLayout().epoch()).isEqualTo(epoch);
   }
 
+  /** Each task counts as a stall, but only the periodic rewrite of the state may report one. */
   @Test
-  @ExpectedToFail(value = "probe-repeats-disk-stalls", withExceptions = AssertionError.class)
-  void reportsNoStallOfSlowIdleSpare() {
+  void reportsNoStallForProbeOfSlowIdleSpare() {
     replaceSlowReplica();
-    slowNode.setDiskLatency(Duration.ofSeconds(6).toNanos());
+    slowNode.setDiskTaskDuration(Duration.ofSeconds(12));
+    int rewriteCount = 10;
+    int stallCount = 0;
 
-    // Only about one task in 20 draws a duration that counts as a stall.
-    boolean hasStalled =
-        cluster.tryPollUntil(() -> slowNode.getHealth().isDiskStalled(), Duration.ofMinutes(30));
+    boolean wasStalled = false;
+    for (int second = 0; second < 60 * rewriteCount; second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      boolean isStalled = slowNode.getHealth().isDiskStalled();
+      stallCount += isStalled && !wasStalled ? 1 : 0;
+      wasStalled = isStalled;
+    }
 
-    assertThat(hasStalled).as("hasStalled").isFalse();
+    assertThat(stallCount).isBetween(1, rewriteCount);
   }
 
   private void replaceSlowReplica() {

@@ -132,12 +132,8 @@ class CheckpointFilesTest {
       assertThat(findFiles(marker)).anyMatch(CheckpointFilesTest::isStoredFile);
       client.commitConditionally(Map.of(), writes -> writes.delete(key));
     }
-    // The log file that a storage node is writing stays until its restart.
-    cluster.stopNodes().assertSuccess();
-    cluster.startNodes();
-    waitUntilFullyReplicated();
 
-    JsonNode report = cluster.runSubcommand("checkpoint", "--json").parseJson();
+    JsonNode report = cluster.runSubcommand("checkpoint", "--erase", "--json").parseJson();
 
     assertThat(findFiles(marker))
         .allMatch(file -> file.getFileName().toString().matches(".*\\.(log|free)"));

@@ -3,6 +3,8 @@ package io.sealstore.log.disk;
 import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,8 @@ public final class MonitoredDisk implements Disk {
   private static final int SLOW_TASK_SCORE = 4;
 
   private static final int SLOW_DISK_SCORE = 5 * SLOW_TASK_SCORE;
+
+  private static final String PROBE_FILE_NAME = "probe" + StateFile.TEMPORARY_SUFFIX;
 
   private static final class Backlog {
     int taskCount;
@@ -75,15 +79,45 @@ public final class MonitoredDisk implements Disk {
         queue,
         task,
         result -> {
-          boolean wasSlow = environment.getNanoTime() - backlog.startNanos > Timing.MAX_LAG_NANOS;
-          slownessScore =
-              Math.clamp(
-                  slownessScore + (wasSlow ? SLOW_TASK_SCORE : -1L),
-                  0,
-                  SLOW_DISK_SCORE + SLOW_TASK_SCORE);
+          recordTask(backlog.startNanos);
           backlog.taskCount--;
           backlog.startNanos = environment.getNanoTime();
           onCompletion.accept(result);
         });
+  }
+
+  /** Times one synced write. Nothing waits for it, so it never makes the disk count as stalled. */
+  public void probeLatency(Runnable onCompletion) {
+    long startNanos = environment.getNanoTime();
+    disk.submit(
+        Queue.BACKGROUND,
+        MonitoredDisk::tryWriteProbe,
+        isWritten -> {
+          if (isWritten) {
+            recordTask(startNanos);
+          }
+          onCompletion.run();
+        });
+  }
+
+  private static boolean tryWriteProbe(Directory directory) throws IOException {
+    try (DiskFile file = directory.openFile(PROBE_FILE_NAME)) {
+      file.write(ByteBuffer.allocate(1), 0);
+      file.sync();
+      return true;
+    } catch (OutOfSpaceException _) {
+      return false;
+    } finally {
+      directory.deleteFile(PROBE_FILE_NAME);
+    }
+  }
+
+  private void recordTask(long startNanos) {
+    boolean wasSlow = environment.getNanoTime() - startNanos > Timing.MAX_LAG_NANOS;
+    slownessScore =
+        Math.clamp(
+            slownessScore + (wasSlow ? SLOW_TASK_SCORE : -1L),
+            0,
+            SLOW_DISK_SCORE + SLOW_TASK_SCORE);
   }
 }

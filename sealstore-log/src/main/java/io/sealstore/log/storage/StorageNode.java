@@ -89,10 +89,7 @@ public final class StorageNode {
           context.health().isStorageDiskStalled = disk::isStalled;
           context.health().isStorageDiskSlow = disk::isSlow;
           context.health().isStorageDiskBusy = disk::isBusy;
-          context
-              .environment()
-              .scheduleRepeatedly(
-                  Timing.SETTLING_TIME_NANOS, () -> probeSlowSpare(context, disk, log));
+          probeWhileSlowSpare(context, disk);
         });
   }
 
@@ -124,10 +121,17 @@ public final class StorageNode {
   }
 
   /** Only completed writes show that a disk has recovered, and a spare receives no entries. */
-  private static void probeSlowSpare(NodeContext context, MonitoredDisk disk, LocalLog log) {
+  private static void probeWhileSlowSpare(NodeContext context, MonitoredDisk disk) {
+    Runnable repeat =
+        () ->
+            context
+                .environment()
+                .schedule(Timing.SETTLING_TIME_NANOS, () -> probeWhileSlowSpare(context, disk));
     if (disk.isSlow()
         && context.layouts().getLayout().findStripeIndex(context.environment().getSelf()) < 0) {
-      log.rewriteState();
+      disk.probeLatency(repeat);
+    } else {
+      repeat.run();
     }
   }
 }

@@ -98,7 +98,11 @@ final class CandidateSelector {
     }
     // A group keeps a drained member until a spare replaces it.
     boolean isLeavingGroup = isNamed && role != Role.SEQUENCER && state.isDrained(member);
-    boolean hasBadDisk = health.storage().isDiskFull() || health.storage().isDiskSlow();
+    // The spares are needed for a missing stripe, which relieves all full members at once.
+    boolean isStripeMissing = layout.stripes().size() < state.stripeCount();
+    boolean hasBadDisk =
+        health.storage().isDiskSlow()
+            || (health.storage().isDiskFull() && !(isNamed && isStripeMissing));
     return Optional.of(
         new Candidate(
             member,

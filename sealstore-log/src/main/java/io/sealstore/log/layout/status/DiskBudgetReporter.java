@@ -6,6 +6,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
@@ -79,8 +80,16 @@ public final class DiskBudgetReporter {
       sender.send(budget);
     }
     if (node.hasRole(Role.STORAGE) && hasCurrentSizes) {
-      sender.send(new DiskReserve(budget.checkpointBytes() / cluster.getLayout().stripes().size()));
+      sender.send(new DiskReserve(budget.checkpointBytes() / getStripeCount(heartbeat.node())));
     }
+  }
+
+  /** A spare that waits for an added stripe must hold only its part of the data from then on. */
+  private int getStripeCount(Member node) {
+    Layout layout = cluster.getLayout();
+    return layout.findStripeIndex(node) >= 0
+        ? layout.stripes().size()
+        : Math.max(layout.stripes().size(), cluster.getTopology().stripeCount());
   }
 
   private void updateBudget() {

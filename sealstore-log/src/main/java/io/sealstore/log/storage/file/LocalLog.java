@@ -9,6 +9,7 @@ import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.storage.file.StorageState.SealRecord;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -60,6 +61,9 @@ public final class LocalLog {
     metrics.setGauge("storage_trim_offset", "Lower offsets are trimmed", index::getTrimOffset);
     metrics.setGauge("storage_disk_full", "1 if out of space", () -> space.isDiskFull() ? 1 : 0);
     context.environment().scheduleRepeatedly(StateFile.REWRITE_INTERVAL_NANOS, this::rewriteState);
+    context
+        .environment()
+        .scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS, this::finishPartlyTrimmedFile);
     catalog.retireTrimmedFiles();
     publishHealth();
   }
@@ -282,7 +286,15 @@ public final class LocalLog {
   private void applyTrim() {
     index.trimBelow(state.getDurableState().trimOffset());
     catalog.retireTrimmedFiles();
+    finishPartlyTrimmedFile();
     publishHealth();
+  }
+
+  /** Lets the next trim erase deleted values, however slowly the log grows. */
+  private void finishPartlyTrimmedFile() {
+    if (writer.hasTrimmedRecord()) {
+      var _ = tryFinishFile();
+    }
   }
 
   private void publishHealth() {

@@ -52,6 +52,9 @@ final class LogWriter {
   private long newRecordBytes;
   private long groupStartNanos;
 
+  /** The lowest offset in {@link #fileIndex}. */
+  private long lowestOffset = Long.MAX_VALUE;
+
   /** {@code allocator} must have a file ready. */
   LogWriter(
       Environment environment,
@@ -82,6 +85,12 @@ final class LogWriter {
 
   void addListener(Consumer<List<LogRecord>> listener) {
     listeners.add(listener);
+  }
+
+  /** Returns whether new records would share a file with a trimmed one. */
+  boolean hasTrimmedRecord() {
+    return lowestOffset < index.getTrimOffset()
+        && currentFile.file().equals(fileIndex.getSummary().file());
   }
 
   private long getCurrentFileBytes() {
@@ -173,6 +182,7 @@ final class LogWriter {
     catalog.finishFile(fileIndex);
     allocator.prepareSuccessor(currentFile);
     fileIndex = new FileIndex(currentFile.file());
+    lowestOffset = Long.MAX_VALUE;
   }
 
   private void completeGroup(Group group) {
@@ -190,6 +200,7 @@ final class LogWriter {
       LogRecord record = group.records().get(recordIndex);
       long extent = Extents.pack(group.firstPosition() + recordBytes, record.entry().length);
       fileIndex.addRecord(record.epoch(), record.offset(), extent);
+      lowestOffset = Math.min(lowestOffset, record.offset());
       index.addRecord(record.epoch(), record.offset(), group.file(), extent);
       recordBytes += RecordFormat.getRecordSize(record.entry().length);
     }
