@@ -138,11 +138,21 @@ public final class NodeHealth {
    */
   public long missedWatermark;
 
+  /** Gateway: the result of its last read barrier. Heartbeats omit it. */
+  public long barrierOffset;
+
+  /** By how much the node now lengthens its periods, for lack of work. Heartbeats omit it. */
+  public int idleFactor = 1;
+
   private final List<BooleanSupplier> logFailureChecks = new ArrayList<>();
 
   /** {@code isFailing} tells whether one kind of this node's requests to the log keeps failing. */
   public void addLogFailureCheck(BooleanSupplier isFailing) {
     logFailureChecks.add(isFailing);
+  }
+
+  public boolean isLogResponsive() {
+    return logFailureChecks.stream().noneMatch(BooleanSupplier::getAsBoolean);
   }
 
   /** The roles of a node share one disk. */
@@ -184,6 +194,6 @@ public final class NodeHealth {
         topologyHash,
         addressHash,
         highestVersion,
-        logFailureChecks.stream().noneMatch(BooleanSupplier::getAsBoolean));
+        isLogResponsive());
   }
 }

@@ -27,6 +27,7 @@ class LargeClusterScenarioTest {
               cluster.getNodes(Role.GATEWAY).stream()
                   .noneMatch(node -> node.getHealth().gateway().isStalled()),
           Duration.ofSeconds(10));
+      assertIdleMessagesAreBounded(cluster);
       var client = new SteadyClient(cluster, Duration.ofMillis(50));
       cluster.runFor(Duration.ofMillis(500));
       Map<String, Integer> echoCountsBySenderId = new HashMap<>();
@@ -48,5 +49,19 @@ class LargeClusterScenarioTest {
       assertThat(client.getMaxLatency()).isLessThan(Duration.ofSeconds(1));
       assertThat(cluster.getLayout().epoch()).isEqualTo(epoch + 1);
     }
+  }
+
+  /** Without longer periods, the sequencer would receive over 4,200 messages in a second. */
+  private static void assertIdleMessagesAreBounded(SimulatedCluster cluster) {
+    cluster.runFor(Duration.ofMillis(1500));
+    Map<String, Integer> countsByReceiverId = new HashMap<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> countsByReceiverId.merge(sent.receiverId(), 1, Integer::sum));
+
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(Collections.max(countsByReceiverId.values())).isLessThan(3000);
+    assertThat(cluster.fetchStatus().orElseThrow().problems()).isEmpty();
   }
 }

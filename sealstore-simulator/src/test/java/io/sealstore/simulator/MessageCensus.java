@@ -28,6 +28,7 @@ import java.util.TreeMap;
  */
 final class MessageCensus {
   private static final int MAX_PRINTED_TYPES = 12;
+  private static final int MAX_PRINTED_RECEIVERS = 4;
 
   private record Traffic(long messageCount, long sizeBytes) {
     Traffic add(Traffic other) {
@@ -38,6 +39,7 @@ final class MessageCensus {
   private final SimulatedCluster cluster;
   private final Map<String, Traffic> trafficByType = new TreeMap<>();
   private final Set<List<String>> links = new HashSet<>();
+  private final Map<String, Integer> countsByReceiver = new TreeMap<>();
   private final ByteBuf buffer = Unpooled.buffer();
 
   private MessageCensus(SimulatedCluster cluster) {
@@ -81,6 +83,7 @@ final class MessageCensus {
           }
           cluster.runFor(Duration.ofSeconds(1));
         });
+    cluster.runFor(Duration.ofSeconds(2));
     measurePhase("idle", () -> cluster.runFor(Duration.ofSeconds(1)));
     measurePhase(
         "sequencer killed, until a commit",
@@ -108,6 +111,7 @@ final class MessageCensus {
   private void measurePhase(String name, Runnable phase) {
     trafficByType.clear();
     links.clear();
+    countsByReceiver.clear();
     long startNanos = cluster.getSimulation().getNanoTime();
     phase.run();
     long elapsedMillis = NANOSECONDS.toMillis(cluster.getSimulation().getNanoTime() - startNanos);
@@ -117,6 +121,10 @@ final class MessageCensus {
         elapsedMillis,
         links.size(),
         trafficByType.values().stream().reduce(new Traffic(0, 0), Traffic::add));
+    countsByReceiver.entrySet().stream()
+        .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+        .limit(MAX_PRINTED_RECEIVERS)
+        .forEach(entry -> System.out.println("  received by " + entry));
     trafficByType.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().sizeBytes()))
         .limit(MAX_PRINTED_TYPES)
@@ -125,6 +133,7 @@ final class MessageCensus {
 
   private void countMessage(Transmission sent) {
     links.add(List.of(sent.senderId(), sent.receiverId()));
+    countsByReceiver.merge(sent.receiverId(), 1, Integer::sum);
     var traffic = new Traffic(1, encodeMessage(sent.message()));
     trafficByType.merge(sent.message().getClass().getSimpleName(), traffic, Traffic::add);
   }

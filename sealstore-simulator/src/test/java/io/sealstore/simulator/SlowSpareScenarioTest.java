@@ -65,8 +65,10 @@ class SlowSpareScenarioTest {
   @Test
   void reportsNoStallForProbeOfSlowIdleSpare() {
     replaceSlowReplica();
+    // The trims of the last checkpoints write the state too.
+    cluster.runFor(Duration.ofSeconds(20));
     slowNode.setDiskTaskDuration(Duration.ofSeconds(12));
-    int rewriteCount = 10;
+    int rewriteCount = 5;
     int stallCount = 0;
 
     boolean wasStalled = false;

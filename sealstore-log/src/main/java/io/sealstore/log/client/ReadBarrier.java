@@ -457,6 +457,7 @@ public final class ReadBarrier {
         && rounds.contains(round)) {
       time = computeTime(round);
       releasedOffset = round.watermark - 1;
+      context.health().barrierOffset = releasedOffset;
       finishNanos = environment.getEventNanoTime();
       preferredReplicaMask =
           round.clocks.hasAgreement() ? round.clocks.findClosestQuorumMask() : ALL_REPLICAS;

@@ -1,5 +1,6 @@
 package io.sealstore.log.client;
 
+import io.sealstore.log.IdlePeriod;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Segment;
@@ -25,6 +26,7 @@ public final class ReleaseTracker {
   private final NavigableSet<Long> noOpOffsets = new TreeSet<>();
   private Layout layout = Layout.NONE;
   private final boolean isContinuous;
+  private final IdlePeriod idlePeriod;
   private long endOffset = Layout.FIRST_OFFSET;
   private long trimOffset = Layout.FIRST_OFFSET;
   private long polledEndOffset;
@@ -36,6 +38,7 @@ public final class ReleaseTracker {
   public ReleaseTracker(NodeContext context, boolean isContinuous) {
     this.environment = context.environment();
     this.isContinuous = isContinuous;
+    this.idlePeriod = new IdlePeriod(context);
     environment.addMessageHandler(Release.class, this::handleRelease);
     environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::pollIfDue);
     context.layouts().addListener(this::handleLayout);
@@ -137,7 +140,9 @@ public final class ReleaseTracker {
 
   private void pollIfDue() {
     unansweredIntervalCount += unansweredIntervalCount > 0 ? 1 : 0;
-    if (isContinuous || endOffset > polledEndOffset || ++skippedPollCount > IDLE_SKIP_COUNT) {
+    if (isContinuous
+        ? idlePeriod.pollDue()
+        : endOffset > polledEndOffset || ++skippedPollCount > IDLE_SKIP_COUNT) {
       skippedPollCount = 0;
       polledEndOffset = endOffset;
       pollSequencer();

@@ -62,7 +62,7 @@ public final class Gateway {
     var slots = new BatchSlots(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos(), slots);
     var calls = new ReaderCalls(environment, readers);
-    this.clock = new BarrierClock(environment, barrier, readers);
+    this.clock = new BarrierClock(context, barrier, readers);
     var ticker = new LogTicker(context, clock, readers, diskPressure);
     var reads = new ReadContext(environment, barrier, clock, ticker, readers, calls);
     this.router = new ReadRouter(reads);

@@ -14,6 +14,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -33,6 +34,17 @@ public final class ClusterView {
    * cluster. Further ones get heartbeats once a layout names them.
    */
   private static final int MAX_LAYOUT_NODES_PER_MEMBER = 3;
+
+  /** Each node sends the sequencer 20 messages a second, which makes 4,000. */
+  private static final int NODES_PER_IDLE_FACTOR = 200;
+
+  /** A gateway's time and a reader's trim limits expire after twice the resulting period. */
+  private static final int MAX_IDLE_FACTOR = 5;
+
+  /** The layout servers of earlier versions would miss the heartbeats. */
+  private static final int IDLE_FACTOR_VERSION = 5;
+
+  private static final Set<Role> IDLING_ROLES = EnumSet.of(Role.GATEWAY, Role.READER);
 
   private final TopologyTracker topologies;
   private final LayoutTracker layouts;
@@ -131,6 +143,19 @@ public final class ClusterView {
   /** Returns null for a node that a layout names but that is not configured. */
   public Topology.@Nullable Node findNode(String nodeId) {
     return nodesById.get(nodeId);
+  }
+
+  /**
+   * Returns by how much a node may lengthen its periods while it is idle. No layout names a gateway
+   * or a reader, so no commit waits for the layout servers to miss one.
+   */
+  public int getIdleFactor(String nodeId) {
+    int factor = Math.min(Math.ceilDiv(nodesById.size(), NODES_PER_IDLE_FACTOR), MAX_IDLE_FACTOR);
+    if (factor <= 1 || getLayout().clusterVersion() < IDLE_FACTOR_VERSION) {
+      return 1;
+    }
+    Topology.Node node = findNode(nodeId);
+    return node != null && IDLING_ROLES.containsAll(node.roles()) ? factor : 1;
   }
 
   /** Returns the members that have the failure domain of another member of their group. */

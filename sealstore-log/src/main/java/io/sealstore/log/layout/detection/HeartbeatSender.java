@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.detection;
 
+import io.sealstore.log.IdlePeriod;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
@@ -37,11 +38,16 @@ public final class HeartbeatSender {
     environment.addMessageHandler(DrainNotice.class, (_, notice) -> handleDrainNotice(notice));
     environment.schedule(0, this::sendHeartbeats);
     var lagObserver = new LagObserver(context);
+    var idleMonitor = new IdleMonitor(context, cluster);
+    var period = new IdlePeriod(context);
     environment.scheduleRepeatedly(
         intervalNanos,
         () -> {
           lagObserver.updateHealth();
-          sendHeartbeats();
+          idleMonitor.updateHealth();
+          if (period.pollDue()) {
+            sendHeartbeats();
+          }
         });
     context.topologies().addListener(this::hashTopology);
     hashTopology();

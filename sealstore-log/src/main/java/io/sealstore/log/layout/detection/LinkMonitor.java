@@ -87,11 +87,13 @@ public final class LinkMonitor {
         && (testsAllNodes || !stalledGatewayIds.isEmpty())
         && cluster.getLayout().layoutServers().hasNode(selfId)) {
       nextTestNanos = nowNanos + settings.heartbeatIntervalNanos();
-      (testsAllNodes
-              ? cluster.getTopology().nodes().stream().map(Topology.Node::id)
-              : stalledGatewayIds.stream())
-          .filter(monitor::isUp)
-          .forEach(nodeId -> monitor.sendMessage(nodeId, new LinkTest()));
+      List<String> nodeIds =
+          (testsAllNodes
+                  ? cluster.getTopology().nodes().stream().map(Topology.Node::id)
+                  : stalledGatewayIds.stream())
+              .filter(monitor::isUp)
+              .toList();
+      monitor.broadcastMessage(nodeIds, new LinkTest());
     }
   }
 

@@ -34,6 +34,7 @@ public final class NodeMonitor {
   private static final int DISCONNECTS_OF_DEAD_PROCESS = 2;
 
   private static final long MAX_QUEUED_BYTES = 1 << 20;
+  private static final int MAX_SENDS_PER_EVENT = 128;
 
   /** A node is probed after this many heartbeats without an answer to a probe. */
   private static final int HEARTBEATS_PER_PROBE = 10;
@@ -253,6 +254,25 @@ public final class NodeMonitor {
     }
   }
 
+  /** Sends to the first nodes at once, and to the others in later events of a bounded length. */
+  public void broadcastMessage(List<String> nodeIds, Message message) {
+    int count = Math.min(nodeIds.size(), MAX_SENDS_PER_EVENT);
+    nodeIds.subList(0, count).forEach(nodeId -> sendMessage(nodeId, message));
+    if (count < nodeIds.size()) {
+      environment.schedule(
+          0, () -> broadcastMessage(nodeIds.subList(count, nodeIds.size()), message));
+    }
+  }
+
+  /** Returns whether the node has sent nothing for {@code periodCount} heartbeat periods. */
+  boolean hasMissedHeartbeats(String nodeId, int periodCount) {
+    Observation observation = observations.get(nodeId);
+    return observation != null
+        && NANOSECONDS.toMillis(clock.getNanoTime() - observation.heartbeatNanos)
+            > NANOSECONDS.toMillis(periodCount * settings.heartbeatIntervalNanos())
+                * cluster.getIdleFactor(nodeId);
+  }
+
   /** Returns how much longer the sequencer may be silent, or at most 0 if it is suspected. */
   public long getNanosUntilSequencerTimeout() {
     Observation observation = observations.get(cluster.getLayout().sequencer().nodeId());
@@ -271,7 +291,7 @@ public final class NodeMonitor {
     }
     return observation.sendsKeepAlives
         ? settings.getSequencerSilenceTimeoutNanos()
-        : settings.silenceTimeoutNanos();
+        : settings.silenceTimeoutNanos() * cluster.getIdleFactor(observation.nodeId);
   }
 
   private void handleKeepAlive(KeepAlive keepAlive) {

@@ -1,6 +1,5 @@
 package io.sealstore.log.layout.detection;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -186,8 +185,7 @@ public final class ProgressMonitor {
   /** The last heartbeat of a gateway that failed together with the sequencer shows no stall. */
   private boolean isGatewayStalled(String gatewayId) {
     return getState(gatewayId).isStalled()
-        || MILLISECONDS.toNanos(monitor.getNodeStatus(gatewayId).silenceMillis())
-            > INTERVALS_UNTIL_STALL * settings.heartbeatIntervalNanos();
+        || monitor.hasMissedHeartbeats(gatewayId, INTERVALS_UNTIL_STALL);
   }
 
   private boolean isLogStalled() {

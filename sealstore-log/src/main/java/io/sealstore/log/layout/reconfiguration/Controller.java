@@ -261,8 +261,7 @@ public final class Controller {
         .map(Topology.Node::id)
         .filter(monitor::isUp)
         .forEach(nodeIds::add);
-    var message = new NewLayout(decided);
-    nodeIds.forEach(nodeId -> monitor.sendMessage(nodeId, message));
+    monitor.broadcastMessage(List.copyOf(nodeIds), new NewLayout(decided));
     context.layouts().adoptLayout(decided);
   }
 

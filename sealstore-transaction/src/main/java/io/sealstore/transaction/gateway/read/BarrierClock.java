@@ -2,6 +2,8 @@ package io.sealstore.transaction.gateway.read;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sealstore.log.IdlePeriod;
+import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.BarrierTime;
 import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.runtime.DetectionTiming;
@@ -20,6 +22,7 @@ public final class BarrierClock {
   private final Environment environment;
   private final ReadBarrier barrier;
   private final ReaderPool readers;
+  private final IdlePeriod idlePeriod;
   private LongConsumer roundListener = _ -> {};
 
   // The last periodic round.
@@ -33,8 +36,9 @@ public final class BarrierClock {
   private long checkWallClockMillis;
   private long pauseEndNanos = Long.MIN_VALUE;
 
-  public BarrierClock(Environment environment, ReadBarrier barrier, ReaderPool readers) {
-    this.environment = environment;
+  public BarrierClock(NodeContext context, ReadBarrier barrier, ReaderPool readers) {
+    this.environment = context.environment();
+    this.idlePeriod = new IdlePeriod(context);
     this.barrier = barrier;
     this.readers = readers;
     this.checkNanos = environment.getNanoTime();
@@ -121,7 +125,9 @@ public final class BarrierClock {
     pauseEndNanos = isCheckLate() ? startNanos : pauseEndNanos;
     checkNanos = startNanos;
     checkWallClockMillis = environment.getEventWallClockMillis();
-    barrier.requestBarrier(_ -> finishRound(startNanos), /* onTimeout= */ () -> {});
+    if (idlePeriod.pollDue() || hasPaused()) {
+      barrier.requestBarrier(_ -> finishRound(startNanos), /* onTimeout= */ () -> {});
+    }
   }
 
   private void finishRound(long startNanos) {

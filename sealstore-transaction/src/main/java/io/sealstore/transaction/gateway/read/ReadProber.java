@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway.read;
 
 import io.sealstore.Key;
+import io.sealstore.log.IdlePeriod;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
@@ -42,6 +43,7 @@ public final class ReadProber {
   private final Environment environment;
   private final ReadRouter router;
   private final LongConsumer latencyListener;
+  private final IdlePeriod idlePeriod;
   private List<Shard> shards;
   private int nextShardIndex;
   private long lastTickNanos;
@@ -51,6 +53,7 @@ public final class ReadProber {
     this.context = context;
     this.environment = context.environment();
     this.router = router;
+    this.idlePeriod = new IdlePeriod(context);
     this.latencyListener = latencyListener;
     this.shards = createShards(NEVER_ANSWERED_NANOS);
   }
@@ -79,10 +82,11 @@ public final class ReadProber {
   }
 
   private void sendProbes(long dueNanos, boolean probesAllShards) {
-    nextShardIndex = (nextShardIndex + 1) % shards.size();
+    boolean isDue = idlePeriod.pollDue();
+    nextShardIndex = (nextShardIndex + (isDue ? 1 : 0)) % shards.size();
     for (int index = 0; index < shards.size(); index++) {
       Shard shard = shards.get(index);
-      boolean isTurn = index == nextShardIndex;
+      boolean isTurn = isDue && index == nextShardIndex;
       if ((isTurn || probesAllShards || shard.isAwaitingReply)
           && shard.pendingCount < MAX_PENDING_PROBES) {
         shard.pendingCount++;

@@ -352,16 +352,19 @@ public final class ReaderPool {
   private void pollReaders() {
     long unhealthyCount =
         readers.stream().filter(reader -> reader.getHealth() != Health.CURRENT).count();
+    // Hundreds of readers that start together must not be found one by one.
+    long turnCount = Math.min(unhealthyCount, Timing.REFRESH_INTERVAL_NANOS / Timing.TICK_NANOS);
     turn++;
     for (int index = 0; index < readers.size(); index++) {
       RemoteReader reader = readers.get(index);
       boolean isSource = index < VERDICT_SOURCE_COUNT;
+      int reverseIndex = readers.size() - 1 - index;
       if (isSource
           || reader.sendsVerdicts
           || reader.needsPoll
           || reader.isSuspect(history.getSnapshot(1))
           || index == turn % readers.size()
-          || (unhealthyCount > 0 && index == readers.size() - 1 - turn % unhealthyCount)) {
+          || (reverseIndex < unhealthyCount && reverseIndex % turnCount == turn % turnCount)) {
         reader.needsPoll = false;
         reader.sendsVerdicts = isSource;
         reader.unansweredPollCount++;
