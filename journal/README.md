@@ -26,7 +26,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Continuous backup](decisions/continuous-backup.md)
 - [The number of counters](decisions/counters.md)
 - [Bounded disks, and checkpoints that do not disturb commits](decisions/disk-space.md): **superseded** in part by [A replica owns its reserve](decisions/preallocated-capacity.md)
-- [Elastic gateways, and a design for removing stripes](decisions/elastic-nodes.md)
+- [Elastic gateways, and removing stripes](decisions/elastic-nodes.md)
 - [Failover by completion](decisions/end-to-end-failover.md)
 - [Expiry in the record store](decisions/expiry-in-the-store.md)
 - [Time and expiry](decisions/expiry.md): **superseded** by [Log time: replay decides expiry](decisions/log-time.md)

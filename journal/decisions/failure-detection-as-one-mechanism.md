@@ -91,3 +91,26 @@ The cost is that a busy sequencer stays behind a congested network until commits
 
 A new sequencer also gets 1 s of silence and twice the stall timeout, until commits complete a second after its start. In that run, the successors that were declared down adopted the next epoch within 0.2 s.
 If it does pause in that second, the gap is 1 s instead of 0.4 s.
+
+## An epoch change only where it can help
+
+On noisy hosts, "requests are stalled" ended three epochs in four minutes without a fault, and 12 more while the readers loaded after a restart of all nodes. Each moved the sequencer to cold code.
+
+**Wrong guess.** The first explanation was the rule that ends the epoch after 1 s without any completion: a loading reader counts as serving, so nothing explained the stall.
+But the gateways' logs showed requests completing throughout the three, and the first change after the restart came while no reader served. That leaves the other rule:
+most gateways stalled for 500 ms, and a standby is better connected. One echo that took over 200 ms on any of 24 gateways made the idle standby better.
+
+| Change | What it stops, in `StallCauseScenarioTest` |
+|---|---|
+| Each node reports whether its barriers, appends and polls for releases get answers. An epoch ends only if one node has had none for the whole timeout, or nothing is released. | Readers that serve but answer nothing |
+| A barrier fails only if no round finishes, and a link counts as cut only if even late answers are missing | A sequencer that answers everything 300 ms late |
+| The cut links must explain the stall of at least half of the gateways | One cut gateway beside slow readers |
+
+The checks belong to the log's client classes, so they cover every role. A node of version 4 reports nothing, and counts as failed by the log, as before.
+Asking the readers whether they load was rejected: a starved or collecting reader stalls the gateways just as well. Longer timeouts were rejected, because two epochs must fit into the 2 s of `partition-check`.
+
+**What remains.** A log that releases nothing for 1 s still ends the epoch, also if the cause is a stripe without CPU. Without staging, a sequencer that suddenly answers 300 ms late does that to itself:
+each grant arrives after its timeout and becomes a hole.
+
+**The log's part of a full restart** was small. In that run the processes came up within 4.2 s, and the next epoch began 5.4 s after the first, 2.3 s after the last storage node. The seal took 0.24 s.
+On one host it was 1.0 s after the last process. A restarted group needs all its members, and each reads its two open log files, so nothing was changed.
