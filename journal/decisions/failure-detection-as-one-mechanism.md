@@ -61,10 +61,10 @@ One run with 55 stripes, 400 readers and 432 gateways. The earlier figures are t
 | Gap after a paused sequencer | Unfinished, with its CPU time charged | 417 ms, with 5 µs per message | 1 s |
 
 What remains is linear: 11 heartbeats a second from every node, and at the sequencer about 20 renewals from every reader and 20 barriers from every gateway.
-Reaching 5,000 needs periods six times as long, or relays. Longer periods would delay the detection of a stalled gateway as much, so neither was built.
+Reaching 5,000 needs periods six times as long, or relays. Longer periods would delay the detection of a stalled gateway as much, so neither was built [at first](#idle-periods).
 Instead, `init` gives the sequencers their own processes above 100 nodes.
 
-A gateway polls one reader that does not serve per 20 ms. So if 400 readers start after the gateways, those stay stalled for seconds, and one run changed the epoch twice meanwhile. That is inferred from the code, and not fixed.
+A gateway polls one reader that does not serve per 20 ms. So if 400 readers start after the gateways, those stay stalled for seconds, and one run changed the epoch twice meanwhile. It now polls all of them within a second.
 
 ## Sites
 
@@ -114,3 +114,25 @@ each grant arrives after its timeout and becomes a hole.
 
 **The log's part of a full restart** was small. In that run the processes came up within 4.2 s, and the next epoch began 5.4 s after the first, 2.3 s after the last storage node. The seal took 0.24 s.
 On one host it was 1.0 s after the last process. A restarted group needs all its members, and each reads its two open log files, so nothing was changed.
+
+With these changes, the next run on 126 cores had no epoch change without a fault, and one for the restart of all nodes. Its hosts were quieter too, so that is no clean comparison.
+
+## Idle periods
+
+| Option | Result |
+|---|---|
+| Relays between the nodes and the layout servers | Not built. A relay is one more thing that fails, and does nothing for the barriers at the sequencer. |
+| Periods that grow with the cluster | Not built. A stalled gateway and a full disk would be noticed five times later under load, when it matters. |
+| **The same, but only for a healthy gateway or reader, and only while the log does not grow** | Chosen. Up to 200 nodes nothing changes. |
+
+| 1,006 simulated nodes, one run | Before | Now | Target |
+|---|--:|--:|--:|
+| Idle messages a second at the sequencer | 20,300 | 4,850 | 5,000 |
+| The same at a layout server | 11,200 | 4,280 | 5,000 |
+| Slowest transaction when the sequencer pauses | | 331 ms | 1 s |
+| CPU time of the longest handler, in the first failover of a JVM and in the second | 22 and 8 ms | 8 and 4 ms | 5 ms |
+
+The longest handler was the announcement of a layout to all nodes, which now takes 128 per event. The rest of the first failover is code that runs for the first time.
+
+**Limits.** Under load a layout server still receives 11 heartbeats a second from every node. The factor stops at five, so the counts grow again beyond 1,000 nodes, and storage nodes keep their periods.
+At that size the layout servers miss a silent gateway after 2.5 s, an idle cluster expires records up to 0.5 s later, and with only reads the gateways' weights follow five times slower.
