@@ -307,8 +307,13 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   }
 
   private void checkWeight() {
+    boolean isAvailable = !getSelector().isUnavailable(gatewayId);
+    if (isAvailable && !registry.allowsMigration(environment.getNanoTime())) {
+      nextMigrationNanos = Long.MIN_VALUE; // The next request asks again.
+      return;
+    }
     scheduleMigration();
-    if (!getSelector().isUnavailable(gatewayId)) {
+    if (isAvailable) {
       startMigration();
     } else if (race == null || race.cause == Cause.PREFERENCE) {
       startFailover(Cause.UNAVAILABILITY, "cannot serve requests");
@@ -335,6 +340,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     boolean isRecent = nowNanos - lastMigrationNanos <= 4 * RACE_TIMEOUT.maximumNanos();
     failedMigrationCount = isRecent ? failedMigrationCount + 1 : 1;
     lastMigrationNanos = nowNanos;
+    registry.recordMigration(nowNanos);
     scheduleMigration();
     startRace(Cause.PREFERENCE, gatewayIds, RACE_TIMEOUT.initialNanos());
   }

@@ -1,5 +1,7 @@
 package io.sealstore.client.internal.connection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.UploadProgress;
@@ -30,6 +32,15 @@ public final class GatewayRegistry {
 
   record Counters(Counter failovers, Counter migrations, Counter pingTimeouts) {}
 
+  /**
+   * A TLS handshake takes about 1 ms of this thread, during which it serves no connection. So
+   * thousands that move at once would stop all requests for seconds. See
+   * journal/decisions/gateway-socket-thread.md.
+   */
+  private static final long MIGRATION_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
+  private static final int MAX_MIGRATION_BURST_COUNT = 32;
+
   final Environment environment;
   final ClientHost host;
   final PauseAwareClock clock;
@@ -38,6 +49,7 @@ public final class GatewayRegistry {
   private final Map<Peer, PeerOwner> ownersByPeer = new LinkedHashMap<>();
   private List<String> gatewayIds;
   private List<String> localGatewayIds = List.of();
+  private long nextMigrationNanos = Long.MIN_VALUE;
 
   public GatewayRegistry(
       Environment environment, ClientHost host, PauseAwareClock clock, List<String> gatewayIds) {
@@ -79,6 +91,16 @@ public final class GatewayRegistry {
   /** Returns the gateways of the client's site, or all if it has none. */
   List<String> getLocalGatewayIds() {
     return localGatewayIds.isEmpty() ? gatewayIds : localGatewayIds;
+  }
+
+  /** Returns whether a connection may now leave a gateway that works. */
+  boolean allowsMigration(long nowNanos) {
+    return nowNanos >= nextMigrationNanos;
+  }
+
+  void recordMigration(long nowNanos) {
+    long burstStartNanos = nowNanos - (MAX_MIGRATION_BURST_COUNT - 1) * MIGRATION_INTERVAL_NANOS;
+    nextMigrationNanos = Math.max(nextMigrationNanos, burstStartNanos) + MIGRATION_INTERVAL_NANOS;
   }
 
   Peer openPeer(String gatewayId, PeerOwner owner) {

@@ -11,6 +11,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.internal.ScriptedCluster;
@@ -352,6 +353,30 @@ class FailoverTest {
 
   private void answerPing() {
     cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {GatewayWeight.LOWEST, GatewayWeight.UNAVAILABLE})
+  void pacesHandshakesOnlyWhileGatewayWorks(int weight) {
+    List<AsyncSealstoreClient> clients =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.core.createClient(cluster.core.createChannel(0, "g0")))
+            .toList();
+    Runnable startReads =
+        () ->
+            clients.forEach(client -> {
+              var unused = client.beginTransaction(DEFAULT).get(Key.of("seat", "a"));
+            });
+    startReads.run();
+
+    List.copyOf(cluster.openPeers)
+        .forEach(peer -> cluster.sendReply(peer, createPong(0, "g0", weight)));
+
+    boolean isPaced = weight == GatewayWeight.LOWEST;
+    assertThat(cluster.openPeers).hasSize(100 + (isPaced ? 32 : 100));
+    cluster.advanceTime(100);
+    startReads.run();
+    assertThat(cluster.openPeers).hasSize(100 + (isPaced ? 32 + 25 : 100));
   }
 
   private void serveRequests(long durationMillis) {
