@@ -33,6 +33,16 @@ The timeout of 500 ms was one heartbeat interval, a stall of 200 ms and slack. T
 300 ms was the goal, but in `doesNotCountOwnPauseAsSilence` the observers count up to 326 ms of a pause that must not end the epoch. For the same reason their clock now advances by at most 31 ms per late tick, not 50.
 The cost is that a stall of 333 to 500 ms now changes the epoch. The other nodes keep 500 ms, because their silence stops no commit.
 
+The gap was then 429 ms. Logs of real processes on a busy host, one run each, showed where it went:
+
+| ms | Until the controller starts | Gap of the first, second and third failover |
+|---|---|---|
+| The timeout is checked on ticks of 25 ms | 352, 347, 328, 338 | 440, 411, 355 |
+| A timer for its exact end | 319, 334, 330 | 413, 402, 365 |
+
+So the epoch change takes about 30 ms with warm code, and up to 90 the first time. The warm-up now ends each round with a failover under load; its gain was not measured.
+Running Paxos phase 1 during the timeout would save only 4 to 10 ms, and was not built.
+
 ## Link tests
 
 The layout servers sent every node a list of all its links, once a second. Now a node derives its links from its roles, tests at most 24 per round, and reports only failures.

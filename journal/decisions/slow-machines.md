@@ -57,6 +57,14 @@ faster step oscillates. That holds for slowness from load, but a fault can be re
 Waiting a second after every half step would also halve the migrations of a saturated gateway's first minute (40-86 instead of 76-121), but misses the 3 s.
 At 97% utilization 16 to 47 of 160 clients still migrate in 30 s.
 
+### A gateway that refuses
+
+On 126 cores, a gateway that had lost over a third of its CPU refused requests for 4 s and for 10 s, while the median gateway had none to refuse. Its clients set the p99 of the whole run.
+Its probes were only three to five times as slow as the median, because each client has one request in flight and admission control bounds the queue. That ratio needs 4 to 7 s of evidence, and then got a step of 5%.
+
+A lower threshold for all fails the test with noise, whose ratios also reach 3. But noise causes no refusals. So an overloaded gateway needs a tenth of the evidence, and its first step is half.
+In `LatencyWeightTest`, a ratio of 3 now takes 0.8 s instead of 7.3. When all gateways are overloaded, none is slower than the median for long, so none sheds clients.
+
 ## The sequencer
 
 A slow sequencer raises every gateway's latency alike, and so does a slow reader, so the probes cannot blame it. Each layout

@@ -90,8 +90,11 @@ public final class LatencyWeight {
    *
    * @param isLoadShifting whether clients are already moving between the others. Quick steps would
    *     then pass the same clients around.
+   * @param isOverloaded whether the node refuses requests. That caps its latency, so a ratio that
+   *     could be noise otherwise is then enough.
    */
-  public void addSample(long latencyNanos, long referenceNanos, boolean isLoadShifting) {
+  public void addSample(
+      long latencyNanos, long referenceNanos, boolean isLoadShifting, boolean isOverloaded) {
     boolean isReturnPending = remainingReturnSamples > 0;
     boolean allowsQuickSteps = !isLoadShifting && !isReturnPending;
     remainingReturnSamples -= isReturnPending ? 1 : 0;
@@ -103,8 +106,8 @@ public final class LatencyWeight {
     double logReference = getLogLatency(referenceNanos);
     addEvidence(logLatency, logReference);
     boolean isReduced = weight < NEARLY_FULL;
-    boolean isSlow =
-        slowEvidence >= (isReduced && allowsQuickSteps ? SLOW_EVIDENCE / 10 : SLOW_EVIDENCE);
+    boolean isCauseKnown = isOverloaded || (isReduced && allowsQuickSteps);
+    boolean isSlow = slowEvidence >= (isCauseKnown ? SLOW_EVIDENCE / 10 : SLOW_EVIDENCE);
     if (isSlow && weight == GatewayWeight.LOWEST) {
       wasSlowWithoutLoad |= !isLastStepRecent();
       slowEvidence = 0;
@@ -117,7 +120,7 @@ public final class LatencyWeight {
       reduceWeight(
           /* isSevere= */ !isReduced
               && allowsQuickSteps
-              && meanEvidence > LOG_SEVERE_RATIO - LOG_SLOW_RATIO);
+              && (isOverloaded || meanEvidence > LOG_SEVERE_RATIO - LOG_SLOW_RATIO));
     } else if (weight < GatewayWeight.FULL
         && fastEvidence >= MIN_RAISE_SAMPLES << raiseDoublingCount) {
       int step = raiseDoublingCount > 0 ? SMALL_STEP : STEP;

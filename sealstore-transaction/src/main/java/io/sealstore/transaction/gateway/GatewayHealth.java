@@ -217,7 +217,10 @@ final class GatewayHealth {
               .max()
               .orElse(latencyNanos);
       latencyWeight.addSample(
-          latencyNanos + environment.measureSocketDelayNanos(), medianNanos, isClusterBusy());
+          latencyNanos + environment.measureSocketDelayNanos(),
+          medianNanos,
+          isClusterBusy(),
+          admission.isOverloaded());
     }
   }
 }

@@ -213,7 +213,7 @@ public final class AdmissionControl {
   }
 
   /** Returns whether requests have recently been refused for their queueing delay. */
-  boolean isOverloaded() {
+  public boolean isOverloaded() {
     return concurrency.getLimit() != ConcurrencyLimit.UNLIMITED;
   }
 
