@@ -22,6 +22,7 @@ import io.sealstore.transaction.checkpoint.CheckpointWriter.Phase;
 import io.sealstore.transaction.checkpoint.SlicePlanner.Slice;
 import io.sealstore.transaction.format.BatchEntry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -48,7 +49,9 @@ final class CheckpointScheduler {
   private static final class Share {
     final BucketRange buckets;
 
-    /** The number of readers that come before this one. */
+    /** The readers that come before this one. */
+    final List<String> predecessorIds;
+
     final int rank;
 
     /** Since when a file has been due without a manifest of another reader. */
@@ -56,9 +59,10 @@ final class CheckpointScheduler {
 
     boolean isTakenOver;
 
-    Share(BucketRange buckets, int rank, long nowNanos) {
+    Share(BucketRange buckets, List<Topology.Node> predecessors, long nowNanos) {
       this.buckets = buckets;
-      this.rank = rank;
+      this.predecessorIds = predecessors.stream().map(Topology.Node::id).toList();
+      this.rank = predecessors.size();
       this.dueNanos = nowNanos;
     }
   }
@@ -249,9 +253,15 @@ final class CheckpointScheduler {
       share.dueNanos = nowNanos;
     }
     long delayNanos =
-        share.rank * (settings.takeoverDelayNanos() + expectedBytes * TAKEOVER_NANOS_PER_BYTE);
+        countActivePredecessors(share)
+            * (settings.takeoverDelayNanos() + expectedBytes * TAKEOVER_NANOS_PER_BYTE);
     share.isTakenOver = isDue && (share.isTakenOver || nowNanos - share.dueNanos >= delayNanos);
     return share.isTakenOver;
+  }
+
+  /** Waiting for a reader that cannot write would lengthen the log that it has to replay. */
+  private long countActivePredecessors(Share share) {
+    return share.predecessorIds.stream().filter(nodeId -> !auditor.isSilent(nodeId)).count();
   }
 
   /** Rule 14: a restore replays no part from before the start of the tables. */
@@ -279,7 +289,7 @@ final class CheckpointScheduler {
       List<CheckpointCatalog.Source> sources =
           canWrite ? catalog.listDueSources(share.buckets) : List.of();
       // The owner is slow rather than down if it keeps the same pace as this reader.
-      boolean isWaiting = share.rank > 0 && !share.isTakenOver && dueBytes > 0;
+      boolean isWaiting = countActivePredecessors(share) > 0 && !share.isTakenOver && dueBytes > 0;
       if (!updateTurn(share, !sources.isEmpty(), /* expectedBytes= */ 0) || isWaiting) {
         share.isTakenOver = false;
         continue;
@@ -356,7 +366,7 @@ final class CheckpointScheduler {
         continue;
       }
       if (creditBytes >= 0 || writer.getPlan().holdsTables()) {
-        writer.continueCopy();
+        writer.continueCopy(/* maxStepCount= */ 1 + (int) (creditBytes / settings.stepBytes()));
       } else {
         stepTimer.arm(Timing.STEP_DELAY_NANOS);
       }
@@ -375,7 +385,7 @@ final class CheckpointScheduler {
         pace.getDeadlineIntervals()
             - pace.countIntervals(catalog.getNewestTables().getStart(), now);
     if (remainingIntervals <= 0 || isUrgent()) {
-      creditBytes = 0;
+      creditBytes = (double) MAX_CREDIT_STEPS * settings.stepBytes();
     } else {
       double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
       double pacedBytes = dueBytes * pace.countIntervals(creditedPoint, now) / remainingIntervals;
@@ -419,14 +429,16 @@ final class CheckpointScheduler {
     long nowNanos = environment.getNanoTime();
     List<Topology.Node> readers = context.getTopology().getNodes(Role.READER);
     Topology.Node self = context.getTopology().getNode(environment.getSelf().nodeId());
-    shares.add(new Share(BucketRange.NONE, readers.indexOf(self), nowNanos));
+    shares.add(new Share(BucketRange.NONE, readers.subList(0, readers.indexOf(self)), nowNanos));
     List<Topology.Node> replicas =
         readers.stream().filter(node -> node.shard() == self.shard()).toList();
     for (int rank = 0; rank < replicas.size(); rank++) {
       int index = Math.floorMod(replicas.indexOf(self) - rank, replicas.size());
       int from = buckets.from() + index * buckets.getBucketCount() / replicas.size();
       int to = buckets.from() + (index + 1) * buckets.getBucketCount() / replicas.size();
-      shares.add(new Share(new BucketRange(from, to), rank, nowNanos));
+      List<Topology.Node> order = new ArrayList<>(replicas);
+      Collections.rotate(order, -index);
+      shares.add(new Share(new BucketRange(from, to), order.subList(0, rank), nowNanos));
     }
   }
 }

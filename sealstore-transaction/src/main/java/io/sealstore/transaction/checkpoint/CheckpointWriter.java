@@ -16,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  * has passed its audit (rule 11).
  */
 final class CheckpointWriter {
-  /** The steps that may wait for the compressor. */
-  private static final int MAX_PENDING_STEP_COUNT = 4;
+  /**
+   * The steps that may be in the store's queue, where reads wait behind them. On a busy reader the
+   * round trip of a step takes ten times as long as its work.
+   */
+  private static final int MAX_COPYING_STEP_COUNT = 4;
+
+  /** Those, and the steps that may wait for the compressor. */
+  private static final int MAX_PENDING_STEP_COUNT = 2 * MAX_COPYING_STEP_COUNT;
 
   enum Phase {
     COPYING,
@@ -35,7 +41,8 @@ final class CheckpointWriter {
   private final FileBuilder builder;
   private final LongConsumer onProgress;
   private Phase phase = Phase.COPYING;
-  private boolean canStartStep = true;
+  private boolean hasLastStep;
+  private int copyingStepCount;
   private int pendingStepCount;
   private @Nullable UploadSource upload;
   private @Nullable Publication publication;
@@ -76,10 +83,13 @@ final class CheckpointWriter {
     return copy;
   }
 
-  /** Starts a step, unless the earlier ones are not far enough. */
-  void continueCopy() {
-    if (phase == Phase.COPYING && canStartStep && pendingStepCount < MAX_PENDING_STEP_COUNT) {
-      canStartStep = false;
+  /** Starts steps until {@code maxStepCount}, or at least one, are being copied. */
+  void continueCopy(int maxStepCount) {
+    while (phase == Phase.COPYING
+        && !hasLastStep
+        && copyingStepCount < Math.clamp(maxStepCount, 1, MAX_COPYING_STEP_COUNT)
+        && pendingStepCount < MAX_PENDING_STEP_COUNT) {
+      copyingStepCount++;
       pendingStepCount++;
       copy.startStep(settings.stepBytes(), this::compressStep);
     }
@@ -116,10 +126,11 @@ final class CheckpointWriter {
   }
 
   private void compressStep(FileCopy.Step step) {
-    if (phase != Phase.COPYING) {
+    if (phase != Phase.COPYING || hasLastStep) {
       return;
     }
-    canStartStep = !step.isLast();
+    copyingStepCount--;
+    hasLastStep = step.isLast();
     compressor.submitTask(() -> {
       boolean hasMore = step.output().writeTo(builder);
       compressor.postEvent(() -> handleCompressed(hasMore));

@@ -20,7 +20,10 @@ sealed interface FileCopy permits TableCopy, SliceCopy {
    */
   record Step(Output output, long visitedBytes, boolean isLast) {}
 
-  /** Passes the next step to {@code onStep}, now or in a later event. */
+  /**
+   * Passes the next step to {@code onStep}, now or in a later event. Steps may overlap, and keep
+   * their order. Those after the last one have no effect.
+   */
   void startStep(int stepBytes, Consumer<Step> onStep);
 
   /** After the last step, returns the digests of the file's index. */

@@ -14,6 +14,9 @@ final class SliceCopy implements FileCopy {
   private final RecordStore store;
   private final ChangeCursor cursor;
 
+  /** The store's queries use this. */
+  private boolean isCursorFinished;
+
   SliceCopy(RecordStore store, BucketRange buckets, long baseSnapshot) {
     this.store = store;
     this.cursor = store.openChangeCursor(buckets, baseSnapshot);
@@ -46,7 +49,8 @@ final class SliceCopy implements FileCopy {
   private Step copyRecords(int visitCount, int maxBytes) {
     var records = new RecordBuffer();
     long startBytes = cursor.getVisitedBytes();
-    boolean hasMore = cursor.visitChanges(visitCount, maxBytes, records);
+    boolean hasMore = !isCursorFinished && cursor.visitChanges(visitCount, maxBytes, records);
+    isCursorFinished = !hasMore;
     Output output =
         builder -> {
           builder.addRecords(records);

@@ -12,4 +12,7 @@ public interface StateAuditor {
 
   /** Reloads the state, because its records do not have the digest of the writes. */
   void reportCorruptRecords();
+
+  /** Returns whether a reader is known to be down, loading or far behind. Most are never asked. */
+  boolean isSilent(String nodeId);
 }

@@ -86,6 +86,11 @@ final class DigestAuditor implements StateAuditor {
     reloadState("The records in memory differ from their writes");
   }
 
+  @Override
+  public boolean isSilent(String nodeId) {
+    return silentIds.contains(nodeId);
+  }
+
   /** Takes the readers of other shards that follow this one, which spreads the requests evenly. */
   private static List<String> selectPeerIds(Topology topology, String ownId) {
     Topology.Node self = topology.getNode(ownId);
