@@ -79,11 +79,11 @@ groups:
         annotations:
           summary: "Checkpoints do not free the disk of {{ $labels.instance }}."
       - alert: SealstoreReaderMemoryAlmostFull
-        expr: sealstore_reader_used_bytes > 0.85 * sealstore_reader_memory_limit_bytes
+        expr: sealstore_reader_used_bytes > 0.89 * sealstore_reader_memory_limit_bytes
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} will soon refuse puts. Add shards or memory."
+          summary: "{{ $labels.instance }} has too little to evict, and may soon slow or refuse puts. Add shards or memory."
       - alert: SealstoreNodeFailed
         expr: increase(sealstore_process_failed_incarnations_total[15m]) > 0
         labels: {severity: warning}

@@ -6,8 +6,6 @@
 
 **Cause.** A gateway refuses every put into a shard that has a full reader. It holds no records, so it cannot tell which puts add memory.
 
-**State.** Open. Admitting puts while any reader has memory would let the full one grow until it stops, which costs the shard its tolerance. Admitting
-only those that do not grow needs the old sizes from a reader, and a conflict check on them. Both are reasoned, and neither is built.
-The refusal is what [the manual](../../../docs/operations.md#reader-memory) promises (C27), and the remedy is a feature, so this stays a stated limit.
+**State.** Fixed by [eviction](../../decisions/eviction.md): the reader drops cold partitions instead. The refusal remains for what cannot be evicted, as the known issue `large-partitions-stay-in-memory`.
 
-**Test.** `SpaceLimitScenarioTest.overwritesRecordWhileOneReaderOfItsShardIsFull`, expected to fail.
+**Test.** `SpaceLimitScenarioTest.overwritesRecordWhileOneReaderOfItsShardLacksMemory`.

@@ -78,6 +78,10 @@ public record NodeSettings(
     return new NodeSettings(layout, storage, reader.withMemoryLimit(limitBytes), gateway);
   }
 
+  public NodeSettings withReaderCacheSize(long cacheBytes) {
+    return new NodeSettings(layout, storage, reader.withCacheSize(cacheBytes), gateway);
+  }
+
   public NodeSettings withCheckpoints(CheckpointSettings checkpoints) {
     return new NodeSettings(layout, storage, reader.withCheckpoints(checkpoints), gateway);
   }

@@ -19,6 +19,8 @@ import java.util.function.LongBinaryOperator;
 
 /** Settings with which a few hundred transactions cause eviction, checkpoints and trim. */
 final class TinySettings {
+  private static final double EVICTION_RATE = 0.4;
+
   /** Picks a value from the range between its two arguments. */
   private final LongBinaryOperator picker;
 
@@ -39,7 +41,11 @@ final class TinySettings {
             simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings(),
             /* hasTinyParts= */ true)
         .withStaging(
-            simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings());
+            simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings())
+        .withReaderCacheSize(
+            simulation.drawBoolean(EVICTION_RATE)
+                ? settings.pickValue(256, 64 << 10)
+                : Long.MAX_VALUE);
   }
 
   /** A low limit makes some batches wait for their transfer. */
@@ -127,7 +133,8 @@ final class TinySettings {
         /* snapshotRetentionNanos= */ MILLISECONDS.toNanos(pickValue(300, 30_000)),
         /* digestHistorySize= */ 256,
         /* memoryLimitBytes= */ Long.MAX_VALUE,
-        /* counterLimitBytes= */ Long.MAX_VALUE);
+        /* counterLimitBytes= */ Long.MAX_VALUE,
+        /* cacheBytes= */ Long.MAX_VALUE);
   }
 
   private int pickValue(int minimum, int maximum) {

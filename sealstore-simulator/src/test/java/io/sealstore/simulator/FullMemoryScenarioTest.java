@@ -11,6 +11,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** Readers whose partitions are too large to be evicted. */
 class FullMemoryScenarioTest {
   private static final int VALUE_BYTES = 10_000;
   private static final long LIMIT_BYTES = 35_000;
@@ -115,9 +117,7 @@ class FullMemoryScenarioTest {
   @Test
   void answersRepeatOfConditionalCommitAsDuplicateWhileShardIsFull() {
     ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
-    try (var cluster =
-        SimulatedCluster.startCluster(
-            1, spec.withSettings(spec.settings().withReaderMemoryLimit(LIMIT_BYTES)))) {
+    try (var cluster = SimulatedCluster.startCluster(1, withoutEviction(spec, LIMIT_BYTES))) {
       AsyncSealstoreClient client = cluster.connectClient().getApi();
       Function<String, TransactionResult<?>> commitPayment =
           name ->
@@ -278,12 +278,25 @@ class FullMemoryScenarioTest {
             writes -> names.forEach(name -> writes.addToCounter(name, delta, 0))));
   }
 
+  /** With these steps, a reader keeps every partition of over 8 KiB in memory. */
+  static ClusterSpec withoutEviction(ClusterSpec spec, long limitBytes) {
+    CheckpointSettings base = spec.settings().reader().checkpoints();
+    var checkpoints =
+        new CheckpointSettings(
+            base.minLogBytes(),
+            base.maxReplayBytes(),
+            /* stepBytes= */ 128,
+            base.minBytesPerSecond(),
+            base.takeoverDelayNanos(),
+            base.minTrimDelayNanos());
+    return spec.withSettings(
+        spec.settings().withCheckpoints(checkpoints).withReaderMemoryLimit(limitBytes));
+  }
+
   /** The fourth record exceeds the limit, and commits because it was admitted below the limit. */
   private static SimulatedCluster startClusterWithFullShard() {
     ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
-    var cluster =
-        SimulatedCluster.startCluster(
-            1, spec.withSettings(spec.settings().withReaderMemoryLimit(LIMIT_BYTES)));
+    var cluster = SimulatedCluster.startCluster(1, withoutEviction(spec, LIMIT_BYTES));
     var client = new ScenarioClient(cluster);
     FULL_SHARD_RECORDS.subList(0, 4).forEach(index -> client.commitRecord(index, VALUE_BYTES));
     cluster.runFor(POLL_DELAY);

@@ -129,7 +129,7 @@ class RemedyScenarioTest {
     ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
     cluster =
         SimulatedCluster.startCluster(
-            1, spec.withSettings(spec.settings().withReaderMemoryLimit(MEMORY_LIMIT_BYTES)));
+            1, FullMemoryScenarioTest.withoutEviction(spec, MEMORY_LIMIT_BYTES));
     var client = new ScenarioClient(cluster);
     client.commitRecord(0, MEMORY_LIMIT_BYTES);
 

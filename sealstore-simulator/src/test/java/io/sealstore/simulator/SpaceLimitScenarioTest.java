@@ -287,14 +287,13 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a gateway refuses every put into a shard that has one full reader")
-  void overwritesRecordWhileOneReaderOfItsShardIsFull() {
+  void overwritesRecordWhileOneReaderOfItsShardLacksMemory() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       var client = new ScenarioClient(cluster);
       commitRecords(cluster, client, 10);
       SimulatedNode reader = cluster.getNode("reader-0");
       reader.restartWithMemoryLimit(5L * RECORD_BYTES);
-      cluster.waitUntil(() -> reader.getHealth().reader().isMemoryFull(), RECOVERY_TIMEOUT);
+      cluster.waitUntil(() -> reader.getMetric("reader_evicted_partitions") >= 5, RECOVERY_TIMEOUT);
       cluster.runFor(Duration.ofSeconds(1));
 
       client.commitRecord(0, RECORD_BYTES);

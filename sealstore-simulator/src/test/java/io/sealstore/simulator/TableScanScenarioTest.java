@@ -101,7 +101,8 @@ class TableScanScenarioTest {
             RETENTION.toNanos(),
             base.reader().digestHistorySize(),
             defaults.memoryLimitBytes(),
-            defaults.counterLimitBytes());
+            defaults.counterLimitBytes(),
+            defaults.cacheBytes());
     return SimulatedCluster.startCluster(
         1,
         spec.withSettings(new NodeSettings(base.layout(), base.storage(), reader, base.gateway())));

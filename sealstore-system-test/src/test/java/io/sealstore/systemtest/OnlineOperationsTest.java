@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.checker.HistoryChecker;
 import io.sealstore.checker.workload.Workload;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
@@ -181,8 +183,14 @@ class OnlineOperationsTest {
         ThrowingCallable writer =
             () -> {
               for (int index = 0; index < 1000; index++) {
-                Key key = Key.of("blob", "p" + index);
-                client.commitConditionally(Map.of(), writes -> writes.put(key, new byte[500_000]));
+                // A reader evicts no idempotency key.
+                client.commitConditionally(
+                    TransactionOptions.DEFAULT.withIdempotencyKey("request-" + index),
+                    Map.of(),
+                    writes -> {
+                      writes.put(Key.of("blob", "p"), new byte[1]);
+                      writes.setStoredResult(new byte[Limits.MAX_STORED_RESULT_BYTES]);
+                    });
               }
             };
         assertThatThrownBy(writer).hasMessageContaining("MEMORY_FULL");

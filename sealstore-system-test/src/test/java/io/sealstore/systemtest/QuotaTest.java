@@ -130,9 +130,9 @@ class QuotaTest {
       start.environment().put("SEALSTORE_JAVA_OPTIONS", "-Dsealstore.readerMemoryLimitMiB=16");
       CommandResult.runProcess(start).assertSuccess();
       try (SealstoreClient client = cluster.connectClient()) {
+        putRecords(client, "click1", 5000);
         assertThatThrownBy(() ->
-                IntStream.range(0, 1000)
-                    .forEach(index -> putRecords(client, "click" + index, 5000)))
+                IntStream.range(0, 1000).forEach(index -> growPartition(client, "click0", index)))
             .hasMessageContaining("MEMORY_FULL");
       }
       String config = "--config=" + cluster.getClusterFile();
@@ -185,6 +185,15 @@ class QuotaTest {
         .valueStream()
         .filter(table -> table.get("name").asString().equals(name))
         .findFirst();
+  }
+
+  /** The partition becomes too large to be evicted. */
+  private static void growPartition(SealstoreClient client, String table, int batchIndex) {
+    client.commitConditionally(
+        Map.of(),
+        writes ->
+            IntStream.range(0, 5000)
+                .forEach(index -> writes.put(Key.of(table, "p", batchIndex + "-" + index), VALUE)));
   }
 
   /** Returns the size of the keys and values. */

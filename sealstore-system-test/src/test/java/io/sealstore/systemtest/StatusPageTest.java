@@ -198,7 +198,8 @@ class StatusPageTest {
           ProcessCluster.TIMEOUT,
           () -> {
             try {
-              Key key = Key.of("blob", UUID.randomUUID().toString());
+              // The partition becomes too large to be evicted.
+              Key key = Key.of("blob", "p", UUID.randomUUID().toString());
               client.commitConditionally(Map.of(), writes -> writes.put(key, new byte[500_000]));
             } catch (NotAppliedException e) {
               assertThat(e.getReason()).isEqualTo(NotAppliedException.Reason.MEMORY_FULL);

@@ -303,7 +303,7 @@ public final class FaultInjector {
   /** A limit near the current use is crossed in both directions. */
   private Runnable limitMemory(SimulatedNode reader) {
     long usedBytes = reader.getMetric("reader_used_bytes");
-    reader.restartWithMemoryLimit(usedBytes * simulation.getRandom().nextInt(50, 110) / 100);
+    reader.restartWithMemoryLimit(1 + usedBytes * simulation.getRandom().nextInt(20, 120) / 100);
     return () -> reader.restartWithMemoryLimit(Long.MAX_VALUE);
   }
 

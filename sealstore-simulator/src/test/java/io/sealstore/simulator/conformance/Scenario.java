@@ -194,7 +194,8 @@ final class Scenario {
             defaults.snapshotRetentionNanos(),
             defaults.digestHistorySize(),
             /* memoryLimitBytes= */ Long.MAX_VALUE,
-            Long.MAX_VALUE);
+            /* counterLimitBytes= */ Long.MAX_VALUE,
+            /* cacheBytes= */ Long.MAX_VALUE);
     return spec.withSettings(
         new NodeSettings(settings.layout(), settings.storage(), reader, settings.gateway()));
   }

@@ -171,6 +171,10 @@ final class CheckpointCatalog {
             .toList());
   }
 
+  Checkpoint getCheckpoint(int bucket) {
+    return bestByBucket[bucket];
+  }
+
   /** Returns the sources that together cover {@code buckets}. */
   List<Source> listSources(BucketRange buckets) {
     List<Source> result = new ArrayList<>();

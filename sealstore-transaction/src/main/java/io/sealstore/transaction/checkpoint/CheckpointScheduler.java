@@ -76,6 +76,7 @@ final class CheckpointScheduler {
   private final DiskPressureTracker diskPressure;
   private final StateAuditor auditor;
   private final Supplier<CheckpointedState> currentState;
+  private final Supplier<Evictor> currentEvictor;
   private final Worker compressor;
   private final LogAppender appender;
   private final FilePublisher publisher;
@@ -110,7 +111,8 @@ final class CheckpointScheduler {
       DiskPressureTracker diskPressure,
       StateAuditor auditor,
       Worker compressor,
-      Supplier<CheckpointedState> currentState) {
+      Supplier<CheckpointedState> currentState,
+      Supplier<Evictor> currentEvictor) {
     this.context = context;
     this.environment = context.environment();
     this.settings = settings;
@@ -121,6 +123,7 @@ final class CheckpointScheduler {
     this.auditor = auditor;
     this.compressor = compressor;
     this.currentState = currentState;
+    this.currentEvictor = currentEvictor;
     this.appender = new LogAppender(context);
     this.publisher = new FilePublisher(context, appender);
     this.discards = new ConfirmingAppender(appender);
@@ -196,10 +199,14 @@ final class CheckpointScheduler {
     context.health().slowdownPercent =
         (catalog.isComplete() && !needsTables(now)) || diskPressure.isFull()
             ? 0
-            : pace.computeSlowdownPercent(catalog.getBase(BucketRange.ALL).getStart(), now);
+            : Math.max(
+                pace.computeSlowdownPercent(catalog.getBase(BucketRange.ALL).getStart(), now),
+                currentEvictor.get().computeSlowdownPercent());
     boolean canWrite = canWrite(now);
     Share tables = shares.getFirst();
-    long tableBytes = currentState.get().replayer().getRowBytes();
+    // The readers before this one may have more memory, and so no reason to write the tables.
+    long tableBytes =
+        currentEvictor.get().isUrgent() ? 0 : currentState.get().replayer().getRowBytes();
     if (updateTurn(tables, canWrite && needsTables(now), tableBytes) && writers.isEmpty()) {
       startTables(tables, now);
     }
@@ -240,10 +247,12 @@ final class CheckpointScheduler {
       return false;
     }
     Checkpoint newest = catalog.getNewestTables();
-    boolean hasGrown = now.logBytes() > newest.getStart().logBytes();
+    long grownBytes = now.logBytes() - newest.getStart().logBytes();
+    boolean hasGrown = grownBytes > 0;
     return requestOffset > newest.getStartOffset()
         || (diskPressure.needsCheckpoint() && (hasGrown || !newest.manifest().isFull()))
-        || (hasGrown && pace.countIntervals(newest.getStart(), now) >= 1);
+        || (hasGrown && pace.countIntervals(newest.getStart(), now) >= 1)
+        || (hasGrown && currentEvictor.get().needsCheckpoint(grownBytes));
   }
 
   /** Returns whether this reader should write the next file of {@code share}. */
@@ -299,7 +308,13 @@ final class CheckpointScheduler {
       if (canAddWriter()) {
         List<Slice> slices =
             new SlicePlanner(
-                    settings, catalog, state, buckets, isLimitedByDisks(), diskPressure.isFull())
+                    settings,
+                    catalog,
+                    state,
+                    buckets,
+                    currentEvictor.get().getMaxSliceBytes(),
+                    isLimitedByDisks(),
+                    diskPressure.isFull())
                 .listSlices(share.buckets);
         (share.rank % 2 == 0 ? slices : slices.reversed())
             .stream()
@@ -327,7 +342,12 @@ final class CheckpointScheduler {
     addWriter(
         share,
         plan,
-        new SliceCopy(currentState.get().store(), slice.buckets(), slice.baseSnapshot()));
+        new SliceCopy(
+            currentState.get(),
+            currentEvictor.get(),
+            slice.buckets(),
+            slice.baseSnapshot(),
+            Position.getSnapshotAt(now.offset())));
   }
 
   private static ManifestHeader createHeader(BucketRange range, LogPoint start) {
@@ -365,9 +385,9 @@ final class CheckpointScheduler {
       if (writer.getPhase() != Phase.COPYING) {
         continue;
       }
-      if (creditBytes >= 0 || writer.getPlan().holdsTables()) {
-        writer.continueCopy(/* maxStepCount= */ 1 + (int) (creditBytes / settings.stepBytes()));
-      } else {
+      int maxStepCount = 1 + (int) (creditBytes / settings.stepBytes());
+      if ((creditBytes < 0 && !writer.getPlan().holdsTables())
+          || !writer.continueCopy(maxStepCount)) {
         stepTimer.arm(Timing.STEP_DELAY_NANOS);
       }
     }
@@ -384,7 +404,8 @@ final class CheckpointScheduler {
     double remainingIntervals =
         pace.getDeadlineIntervals()
             - pace.countIntervals(catalog.getNewestTables().getStart(), now);
-    if (remainingIntervals <= 0 || isUrgent()) {
+    boolean isAwaited = currentEvictor.get().isUrgent() || diskPressure.getSlowdownPercent() > 0;
+    if (remainingIntervals <= 0 || isUrgent() || isAwaited) {
       creditBytes = (double) MAX_CREDIT_STEPS * settings.stepBytes();
     } else {
       double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();

@@ -83,8 +83,14 @@ final class CheckpointWriter {
     return copy;
   }
 
-  /** Starts steps until {@code maxStepCount}, or at least one, are being copied. */
-  void continueCopy(int maxStepCount) {
+  /**
+   * Starts steps until {@code maxStepCount}, or at least one, are being copied. Returns false if
+   * the copy waits for evicted records, whose arrival it does not report.
+   */
+  boolean continueCopy(int maxStepCount) {
+    if (!copy.prepareSteps(onProgress)) {
+      return false;
+    }
     while (phase == Phase.COPYING
         && !hasLastStep
         && copyingStepCount < Math.clamp(maxStepCount, 1, MAX_COPYING_STEP_COUNT)
@@ -93,6 +99,7 @@ final class CheckpointWriter {
       pendingStepCount++;
       copy.startStep(settings.stepBytes(), this::compressStep);
     }
+    return true;
   }
 
   void recordAuditStart() {
@@ -119,6 +126,7 @@ final class CheckpointWriter {
 
   void close() {
     phase = Phase.CLOSED;
+    copy.stopCopy();
     if (publication != null) {
       publication.close();
     }

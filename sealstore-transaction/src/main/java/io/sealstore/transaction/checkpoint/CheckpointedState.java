@@ -4,10 +4,12 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Topology;
 import io.sealstore.transaction.file.RecordBuffer;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.ColdPartitions;
 import io.sealstore.transaction.store.RecordStore;
 
 /** The state of a reader that checkpoints hold. */
-public record CheckpointedState(Replayer replayer, RecordStore store, VerdictArchive verdicts) {
+public record CheckpointedState(
+    Replayer replayer, RecordStore store, ColdPartitions coldPartitions, VerdictArchive verdicts) {
   /** Returns an upper bound of the size of the records of {@code buckets} before compression. */
   long estimateRecordBytes(BucketRange buckets) {
     long sizeBytes = 0;

@@ -14,13 +14,18 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.store.ColdPartitions;
 import io.sealstore.transaction.store.PartialStore;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A reader's part in rule 11: it restores its shard, writes checkpoints and trims the log. */
-public final class Checkpoints {
+/**
+ * A reader's part in rule 11: it restores its shard, writes checkpoints, evicts what they hold, and
+ * trims the log.
+ */
+public final class Checkpoints implements PartitionSource {
   /** The reader's side of a restore. */
   public interface Listener {
     /** Makes the store wait for the records of files, which arrive while replay continues. */
@@ -37,8 +42,13 @@ public final class Checkpoints {
 
     /** A chunk or file is gone. The partly loaded state must be replaced by an empty one. */
     void handleTrimmed(long trimOffset);
+
+    /** Adds what the unanswered reads need. The store has delivered all results. */
+    void addPartitionsInUse(PartitionsInUse partitions);
   }
 
+  private final Environment environment;
+  private final EvictionSettings evictionSettings;
   private final NodeHealth health;
   private final BucketRange buckets;
   private final ReleaseTracker releases;
@@ -59,12 +69,14 @@ public final class Checkpoints {
   private @Nullable CheckpointedState state;
   private @Nullable RestorePlan plan;
   private @Nullable FileLoader fileLoader;
+  private @Nullable Evictor evictor;
   private boolean isReplaying;
 
   /** The reader must apply each entry of {@code tailer} before its listener returns. */
   public Checkpoints(
       NodeContext context,
       CheckpointSettings settings,
+      EvictionSettings evictionSettings,
       BucketRange buckets,
       ReleaseTracker releases,
       EntryFetcher fetcher,
@@ -72,7 +84,8 @@ public final class Checkpoints {
       StateAuditor auditor,
       Listener listener) {
     ChunkCompression.loadLibrary();
-    Environment environment = context.environment();
+    this.environment = context.environment();
+    this.evictionSettings = evictionSettings;
     this.health = context.health();
     this.buckets = buckets;
     this.releases = releases;
@@ -104,7 +117,8 @@ public final class Checkpoints {
             diskPressure,
             auditor,
             compressor,
-            this::getState);
+            this::getState,
+            this::getEvictor);
     this.trimmer = new LogTrimmer(context, settings, buckets, catalog, releases, diskPressure);
     this.requests = new CheckpointRequests(context);
     this.checkTimer = new OnDemandTimer(environment, this::runChecks);
@@ -112,11 +126,18 @@ public final class Checkpoints {
     this.restoreCounter = metrics.getCounter("restore_starts", "Restores from a checkpoint");
     this.restartCounter = metrics.getCounter("restore_restarts", "Restores overtaken by a trim");
     FileLoader.getLookupCounter(metrics);
+    ColdLoader.getScanCounter(metrics);
+    Evictor.getEvictionCounter(metrics);
     metrics.setGauge(
         "checkpoint_start_offset",
         "Start of the tables from which this shard would replay",
         () -> catalog.getReplayOffset(buckets) - 1);
-    environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::runChecks);
+    environment.scheduleRepeatedly(
+        Timing.POLL_INTERVAL_NANOS,
+        () -> {
+          checkMemory();
+          runChecks();
+        });
   }
 
   /** Loads the empty {@code newState}. The tailer must be stopped. */
@@ -126,6 +147,15 @@ public final class Checkpoints {
     }
     state = newState;
     newState.store().trackDeletedKeys();
+    evictor =
+        new Evictor(
+            loadServices,
+            environment,
+            evictionSettings,
+            buckets,
+            catalog,
+            newState,
+            new EvictionListener());
     locator.startSearch(trimOffset);
   }
 
@@ -134,25 +164,56 @@ public final class Checkpoints {
     locator.stopSearch();
     pipeline.cancelReads();
     stopLoading();
+    if (evictor != null) {
+      evictor.stopEvicting();
+    }
     scheduler.stopWriting();
     isReplaying = false;
+    evictor = null;
+    plan = null;
     state = null;
     health.checkpointBytes = 0;
     health.slowdownPercent = 0;
   }
 
-  /** Asks for the partition with {@code partitionHash}, which is not resident. */
+  @Override
   public void requestPartition(long partitionHash) {
-    Objects.requireNonNull(fileLoader).requestPartition(partitionHash);
+    ColdPartitions partitions = getState().coldPartitions();
+    if (!partitions.isResident(partitionHash)) {
+      getEvictor().getLoader().requestPartition(partitionHash);
+    } else if (!partitions.isStalled()) {
+      // It cannot be evicted until the restore has loaded its bucket.
+      Objects.requireNonNull(fileLoader).requestPartition(partitionHash);
+    }
+  }
+
+  @Override
+  public void requestBuckets(BucketRange range) {
+    var _ = getEvictor().getLoader().requestBuckets(range, /* isRequired= */ false);
+  }
+
+  @Override
+  public void recordRead(long partitionHash) {
+    getEvictor().recordRead(partitionHash);
+  }
+
+  /** Returns whether an excess over the memory limit will end soon, without any delete. */
+  public boolean canFreeMemory() {
+    return evictor != null && evictor.canFreeMemory(/* canSlowDown= */ fileLoader == null);
   }
 
   /** Must be called in every flush. */
   public void continueLoading() {
+    if (evictor != null) {
+      evictor.continueLoading();
+    }
     if (fileLoader == null) {
       return;
     }
     if (!fileLoader.isComplete()) {
-      fileLoader.continueScans();
+      if (getEvictor().hasRoom()) {
+        fileLoader.continueScans();
+      }
     } else if (fileLoader.matchesDigest()) {
       stopLoading();
       listener.handleLoaded();
@@ -178,7 +239,10 @@ public final class Checkpoints {
       case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> catalog.addManifest(epoch, offset, entry);
       case FILE_MANIFEST -> {
         catalog.addManifest(epoch, offset, entry);
-        scheduler.handleManifest(offset, CheckpointEntries.decodeManifest(entry));
+        FileManifest manifest = CheckpointEntries.decodeManifest(entry);
+        getEvictor().handleManifest(manifest.header().buckets(), offset);
+        scheduler.handleManifest(offset, manifest);
+        dropIndexes();
         checkTimer.arm(0);
       }
       case CHECKPOINT_REQUEST -> {
@@ -191,6 +255,29 @@ public final class Checkpoints {
 
   private CheckpointedState getState() {
     return Objects.requireNonNull(state);
+  }
+
+  private Evictor getEvictor() {
+    return Objects.requireNonNull(evictor);
+  }
+
+  private void checkMemory() {
+    if (evictor != null) {
+      // A worker imports the tables until replay starts.
+      evictor.checkMemory(isReplaying ? getState().replayer().getLogTime().millis() : 0);
+    }
+  }
+
+  /** Keeps the block indexes that a restore or a lookup of an evicted partition may need. */
+  private void dropIndexes() {
+    if (fileLoader == null) {
+      layerFetcher.retainFiles(
+          getState().coldPartitions().getPartitionCount() == 0
+              ? Set.of()
+              : catalog.listSources(buckets).stream()
+                  .flatMap(source -> source.checkpoint().manifest().files().stream())
+                  .collect(Collectors.toSet()));
+    }
   }
 
   /** Until replay has reached every manifest of the catalog, the records may not be exact. */
@@ -237,9 +324,9 @@ public final class Checkpoints {
             abortRestore(releases.getTrimOffset());
           }
         };
-    fileLoader =
-        new FileLoader(
-            loadServices, currentPlan, getState(), listener.startLoading(), loadListener);
+    PartialStore store = listener.startLoading();
+    getEvictor().followRestore(store, currentPlan.getFirstServedOffset());
+    fileLoader = new FileLoader(loadServices, currentPlan, getState(), store, loadListener);
     fileLoader.startLoading();
   }
 
@@ -254,12 +341,38 @@ public final class Checkpoints {
     if (fileLoader != null) {
       fileLoader.stopLoading();
       fileLoader = null;
-      layerFetcher.retainFiles(Set.of());
+      getEvictor().finishRestore();
+      dropIndexes();
     }
   }
 
   private void abortRestore(long trimOffset) {
     restartCounter.increment();
     listener.handleTrimmed(trimOffset);
+  }
+
+  private final class EvictionListener implements Evictor.Listener {
+    @Override
+    public void addPartitionsInUse(PartitionsInUse partitions) {
+      listener.addPartitionsInUse(partitions);
+    }
+
+    /** Without any checkpoint to restore, replay starts below the manifests that are known. */
+    @Override
+    public long getKnownOffset() {
+      return Math.max(
+          plan == null ? 0 : plan.getFirstServedOffset(),
+          isReplaying ? tailer.getNextOffset() - 1 : 0);
+    }
+
+    @Override
+    public void handleCorruptRecords() {
+      auditor.reportCorruptRecords();
+    }
+
+    @Override
+    public void handleLostBase() {
+      abortRestore(releases.getTrimOffset());
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.transaction.file.FileBuilder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Copies the replay tables, or the records of a slice, into a file. */
 sealed interface FileCopy permits TableCopy, SliceCopy {
@@ -21,6 +22,12 @@ sealed interface FileCopy permits TableCopy, SliceCopy {
   record Step(Output output, long visitedBytes, boolean isLast) {}
 
   /**
+   * Returns whether the steps can start, and otherwise must be called again. {@code onProgress}
+   * gets the bytes that count towards the pace.
+   */
+  boolean prepareSteps(LongConsumer onProgress);
+
+  /**
    * Passes the next step to {@code onStep}, now or in a later event. Steps may overlap, and keep
    * their order. Those after the last one have no effect.
    */
@@ -37,4 +44,7 @@ sealed interface FileCopy permits TableCopy, SliceCopy {
 
   /** Follows the output of the last step. */
   void releaseState();
+
+  /** Ends the copy in any phase. A step may still be running. */
+  void stopCopy();
 }

@@ -41,6 +41,7 @@ final class SlicePlanner {
       CheckpointCatalog catalog,
       CheckpointedState state,
       BucketRange shard,
+      long maxMemoryBytes,
       boolean hasSmallDisks,
       boolean hasFullDisks) {
     this.hasFullDisks = hasFullDisks;
@@ -50,7 +51,9 @@ final class SlicePlanner {
     this.maxSliceBytes =
         Math.max(
             settings.stepBytes(),
-            Math.min(MAX_SLICE_BYTES, state.estimateRecordBytes(shard) / MIN_SLICES_PER_SHARD));
+            Math.min(
+                Math.min(MAX_SLICE_BYTES, maxMemoryBytes),
+                state.estimateRecordBytes(shard) / MIN_SLICES_PER_SHARD));
   }
 
   /** Returns the due slices of {@code range} in ascending order. */

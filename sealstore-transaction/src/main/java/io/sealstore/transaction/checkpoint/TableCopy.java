@@ -6,6 +6,7 @@ import io.sealstore.transaction.replay.Replayer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Copies the replay tables exactly as of its creation, and the verdicts before that. */
 final class TableCopy implements FileCopy {
@@ -17,6 +18,11 @@ final class TableCopy implements FileCopy {
     this.replayer = state.replayer();
     this.snapshot = replayer.takeSnapshot();
     this.pages = new ArrayDeque<>(state.verdicts().exportPages(firstVerdictOffset));
+  }
+
+  @Override
+  public boolean prepareSteps(LongConsumer onProgress) {
+    return true;
   }
 
   @Override
@@ -56,4 +62,7 @@ final class TableCopy implements FileCopy {
   public void releaseState() {
     replayer.releaseSnapshot(snapshot);
   }
+
+  @Override
+  public void stopCopy() {}
 }

@@ -1,47 +1,80 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Validity;
+import io.sealstore.transaction.checkpoint.PartitionSource;
+import io.sealstore.transaction.checkpoint.PartitionsInUse;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import io.sealstore.transaction.store.ColdPartitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the reads of a state that is still loading, until their partitions are resident. */
+/** Holds reads until their partitions, which are not yet loaded or are evicted, are resident. */
 final class ColdReads {
   /** Each flush examines all of them. */
   private static final int MAX_READ_COUNT = 4096;
 
-  private record HeldRead(Waiter<ReadQuery> waiter, List<Key> keys, long deadlineNanos) {}
+  /** A page of a table scan keeps the buckets that it may read in memory. */
+  private static final int MAX_BUCKETS_PER_PAGE = 64;
+
+  private static final int READ_AHEAD_BUCKET_COUNT = 2;
+
+  private static final class HeldRead {
+    final Waiter<ReadQuery> waiter;
+    final long deadlineNanos;
+
+    /** Those that a table scan waits for. */
+    BucketRange buckets = BucketRange.NONE;
+
+    HeldRead(Waiter<ReadQuery> waiter, long deadlineNanos) {
+      this.waiter = waiter;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
 
   private final Environment environment;
-  private final LongConsumer partitionRequester;
+  private final BucketRange shardBuckets;
+  private final Supplier<PartitionSource> source;
   private final Consumer<Waiter<ReadQuery>> refuser;
   private List<HeldRead> heldReads = new ArrayList<>();
 
   /** {@code refuser} makes the gateway turn to another reader, or try again. */
   ColdReads(
       Environment environment,
-      LongConsumer partitionRequester,
+      BucketRange shardBuckets,
+      Supplier<PartitionSource> source,
       Consumer<Waiter<ReadQuery>> refuser) {
     this.environment = environment;
-    this.partitionRequester = partitionRequester;
+    this.shardBuckets = shardBuckets;
+    this.source = source;
     this.refuser = refuser;
+  }
+
+  /** Adds the partitions that {@code query} may read. A refresh finds no change in evicted ones. */
+  static void addPartitions(ReadQuery query, PartitionsInUse partitions) {
+    listKeys(query).forEach(key -> partitions.addPartition(key.getPartitionHash()));
+    if (query.request() instanceof TableScanRequest scan) {
+      partitions.addBuckets(new BucketRange(scan.getNextBucket(), query.endBucket()));
+    }
   }
 
   /**
    * Returns those of {@code arrivals} and of the held reads that touch only resident partitions.
    */
   List<Waiter<ReadQuery>> selectReadyReads(ShardState state, List<Waiter<ReadQuery>> arrivals) {
-    if (state.isLoaded() && heldReads.isEmpty()) {
+    if (state.hasAllRecords() && heldReads.isEmpty()) {
       return arrivals;
     }
     long nowNanos = environment.getNanoTime();
@@ -49,61 +82,140 @@ final class ColdReads {
     heldReads = new ArrayList<>();
     int firstArrivalIndex = reads.size();
     for (Waiter<ReadQuery> waiter : arrivals) {
-      List<Key> keys = state.isLoaded() ? List.of() : findKeys(waiter.request);
-      if (keys == null) {
+      if (!state.isLoaded() && mayReadAnyPartition(waiter.request)) {
         refuser.accept(waiter);
       } else {
-        reads.add(new HeldRead(waiter, keys, nowNanos + Timing.MAX_LAG_NANOS));
+        reads.add(new HeldRead(waiter, nowNanos + Timing.MAX_LAG_NANOS));
       }
     }
-    List<Waiter<ReadQuery>> readyReads = new ArrayList<>();
+    List<Waiter<ReadQuery>> readyReads = new ArrayList<>(reads.size());
     for (int index = 0; index < reads.size(); index++) {
       HeldRead read = reads.get(index);
-      if (areResident(state, read.keys())) {
-        readyReads.add(read.waiter());
-      } else if (heldReads.size() == MAX_READ_COUNT || nowNanos - read.deadlineNanos() >= 0) {
-        refuser.accept(read.waiter());
+      Waiter<ReadQuery> ready = tryAdmitRead(state, read);
+      if (ready != null) {
+        readyReads.add(ready);
+      } else if (heldReads.size() == MAX_READ_COUNT || nowNanos - read.deadlineNanos >= 0) {
+        refuser.accept(read.waiter);
       } else {
         heldReads.add(read);
         if (index >= firstArrivalIndex) {
-          requestPartitions(state, read.keys());
+          requestPartitions(state, listKeys(read.waiter.request));
         }
       }
     }
     return readyReads;
   }
 
+  /** Keeps what has arrived for a held read, until the rest has. */
+  void addPartitionsInUse(PartitionsInUse partitions) {
+    for (HeldRead read : heldReads) {
+      listKeys(read.waiter.request).forEach(key -> partitions.addPartition(key.getPartitionHash()));
+      if (read.buckets.getBucketCount() > 0) {
+        partitions.addBuckets(new BucketRange(read.buckets.from(), read.buckets.from() + 1));
+      }
+    }
+  }
+
   void refuseReads() {
-    heldReads.forEach(read -> refuser.accept(read.waiter()));
+    heldReads.forEach(read -> refuser.accept(read.waiter));
     heldReads.clear();
+  }
+
+  private @Nullable Waiter<ReadQuery> tryAdmitRead(ShardState state, HeldRead read) {
+    ReadQuery query = read.waiter.request;
+    if (query.request() instanceof TableScanRequest scan) {
+      return tryAdmitTableScan(state, read, scan);
+    }
+    boolean isReady =
+        query.refresh() == null
+            ? areResident(state, listKeys(query))
+            : canRefresh(state, (ValidateRequest) query.request(), read.waiter.position);
+    return isReady ? read.waiter : null;
+  }
+
+  /** A read set states when its records expire, except for those that its pin has kept. */
+  private static boolean canRefresh(ShardState state, ValidateRequest request, long position) {
+    ColdPartitions partitions = state.getColdPartitions();
+    return partitions.findFirstDeferredPosition(BucketRange.ALL) > position
+        && (request.reads().validity().pinId() == Validity.NO_PIN
+            || partitions.findDueMillis() > state.getReplayer().getLogTime().millis());
+  }
+
+  /** Ends the page before the first bucket with the table that is not resident. */
+  private @Nullable Waiter<ReadQuery> tryAdmitTableScan(
+      ShardState state, HeldRead read, TableScanRequest scan) {
+    ColdPartitions partitions = state.getColdPartitions();
+    if (read.buckets.getBucketCount() > 0 && !partitions.isBucketResident(read.buckets.from())) {
+      source.get().requestBuckets(read.buckets);
+      return null;
+    }
+    Key table;
+    try {
+      table = Key.ofScannedTable(scan.table());
+    } catch (IllegalArgumentException _) {
+      return read.waiter; // The executor refuses it.
+    }
+    int from = scan.getNextBucket();
+    while (from < shardBuckets.to() && !partitions.mayHaveTable(table, from)) {
+      from++;
+    }
+    int maxEnd = Math.min(shardBuckets.to(), from + MAX_BUCKETS_PER_PAGE);
+    int end = from;
+    while (end < maxEnd
+        && (partitions.isBucketResident(end) || !partitions.mayHaveTable(table, end))) {
+      end++;
+    }
+    int loadEnd = end;
+    while (loadEnd < maxEnd && partitions.mayHaveTable(table, loadEnd)) {
+      loadEnd++;
+    }
+    read.buckets = new BucketRange(end, loadEnd);
+    if (end - from <= READ_AHEAD_BUCKET_COUNT) {
+      source.get().requestBuckets(read.buckets);
+    }
+    if (end == from && from < shardBuckets.to()) {
+      return null;
+    }
+    // A later snapshot could have records in the buckets that were skipped.
+    return read.waiter.withRequest(
+        read.waiter.request.limitTableScan(state.getAppliedSnapshot(), end));
   }
 
   private void requestPartitions(ShardState state, List<Key> keys) {
     for (Key key : keys) {
       if (!state.isResident(key.getPartitionHash())) {
-        partitionRequester.accept(key.getPartitionHash());
+        source.get().requestPartition(key.getPartitionHash());
       }
     }
   }
 
-  private static boolean areResident(ShardState state, List<Key> keys) {
+  private boolean areResident(ShardState state, List<Key> keys) {
+    PartitionSource partitions = source.get();
     for (int index = 0; index < keys.size(); index++) {
-      if (!state.isResident(keys.get(index).getPartitionHash())) {
+      long hash = keys.get(index).getPartitionHash();
+      if (index > 0 && hash == keys.get(index - 1).getPartitionHash()) {
+        continue;
+      }
+      if (!state.isResident(hash)) {
         return false;
       }
+      partitions.recordRead(hash);
     }
     return true;
   }
 
-  /** Returns a key of each partition that {@code query} reads, or null if it may read any. */
-  private static @Nullable List<Key> findKeys(ReadQuery query) {
+  /** A validation uses only the replay tables, but a refresh searches the records by key hash. */
+  private static boolean mayReadAnyPartition(ReadQuery query) {
+    return query.request() instanceof TableScanRequest || query.refresh() != null;
+  }
+
+  /** Returns a key of each partition that {@code query} names. */
+  private static List<Key> listKeys(ReadQuery query) {
     return switch (query.request()) {
       case ReadRequest read -> read.keys();
       case ScanRequest scan -> List.of(scan.partition());
       case CompareQuery compare -> compare.conditions().stream().map(Condition::key).toList();
-      // A validation uses only the replay tables, but a refresh searches the records by key hash.
-      case ValidateRequest _ when query.refresh() == null -> List.of();
-      default -> null;
+      default -> List.of();
     };
   }
 }

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
@@ -70,15 +71,15 @@ final class DigestAuditor implements StateAuditor {
     environment.addMessageHandler(DigestReply.class, this::handleReply);
     environment.addMessageHandler(
         DisputeDigests.class, (_, dispute) -> discardState(dispute.digests()));
+    environment.scheduleRepeatedly(
+        Timing.POLL_INTERVAL_NANOS, () -> currentState.get().settleOverdueOffsets());
     scheduleNextRound();
   }
 
   /** A reader that does not answer has no vote, or else its failure would stop the trim. */
   @Override
   public void requestAudit(Runnable onConfirmed) {
-    startRound();
-    this.onConfirmed = onConfirmed;
-    finishRoundIfAnswered();
+    startAudit(currentState.get(), currentState.get().getAppliedOffset(), onConfirmed);
   }
 
   @Override
@@ -89,6 +90,23 @@ final class DigestAuditor implements StateAuditor {
   @Override
   public boolean isSilent(String nodeId) {
     return silentIds.contains(nodeId);
+  }
+
+  /**
+   * Waits briefly for the deferred writes through {@code offset}. Without them, only verdicts
+   * count.
+   */
+  private void startAudit(ShardState state, long offset, Runnable listener) {
+    if (!state.equals(currentState.get())) {
+      return;
+    }
+    if (state.findSettledOffset() < offset) {
+      environment.schedule(Timing.STEP_DELAY_NANOS, () -> startAudit(state, offset, listener));
+      return;
+    }
+    startRound();
+    onConfirmed = listener;
+    finishRoundIfAnswered();
   }
 
   /** Takes the readers of other shards that follow this one, which spreads the requests evenly. */
@@ -124,7 +142,7 @@ final class DigestAuditor implements StateAuditor {
   private void startRound() {
     finishRound();
     ShardState state = currentState.get();
-    ownDigests = state.findDigests(state.getAppliedOffset());
+    ownDigests = state.findDigests(state.findSettledOffset());
     requestId = environment.createRequestId();
     scheduleNextRound();
     if (ownDigests != null && ownDigests.offset() > 0) {
@@ -216,7 +234,11 @@ final class DigestAuditor implements StateAuditor {
 
   /** Reloads unless the state that had {@code digests} has been replaced meanwhile. */
   private void discardState(StateDigests digests) {
-    if (digests.equals(currentState.get().findDigests(digests.offset()))) {
+    StateDigests current = currentState.get().findDigests(digests.offset());
+    // A deferred write may have completed the digests meanwhile.
+    if (current != null
+        && current.verdictDigest() == digests.verdictDigest()
+        && (digests.buckets().equals(BucketRange.NONE) || current.equals(digests))) {
       reloadState("No majority of the readers confirms " + digests);
     }
   }

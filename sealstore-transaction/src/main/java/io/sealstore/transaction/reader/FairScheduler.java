@@ -123,6 +123,12 @@ final class FairScheduler<R> {
     return new Round(requestCount, ReadCost.PAGE_STEP_COUNT - iterationStepCount);
   }
 
+  /** Visits every request. A round must not be running its requests meanwhile. */
+  void forEachRequest(Consumer<R> visitor) {
+    arrivals.forEach(entry -> visitor.accept(entry.request()));
+    flows.forEach(flow -> flow.entries.forEach(entry -> visitor.accept(entry.request())));
+  }
+
   /** Passes every request to {@code handler}, unless a round runs. */
   void removeRequests(Consumer<R> handler) {
     if (isRoundRunning) {

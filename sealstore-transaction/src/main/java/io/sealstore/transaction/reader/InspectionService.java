@@ -42,7 +42,7 @@ final class InspectionService {
   /** Answers the requests whose offset has been applied. */
   void answerRequests() {
     List<Waiter<DigestRequest>> waiters =
-        queue.removeReady(currentState.get().getAppliedSnapshot());
+        queue.removeReady(Position.getSnapshotAt(currentState.get().findSettledOffset()));
     for (int index = 0; index < waiters.size(); index++) {
       answerDigestRequest(waiters.get(index));
     }
@@ -59,7 +59,7 @@ final class InspectionService {
   private void answerDigestRequest(Waiter<DigestRequest> waiter) {
     ShardState state = currentState.get();
     DigestRequest request = waiter.request;
-    long offset = request.offset() == 0 ? state.getAppliedOffset() : request.offset();
+    long offset = request.offset() == 0 ? state.findSettledOffset() : request.offset();
     StateDigests digests = state.findDigests(offset);
     waiter.peer.send(
         digests != null

@@ -81,7 +81,9 @@ final class LogInspectionService {
         offset >= state.getHistory().getFirstOffset()
             && state.getHistory().findArchive(offset) == null,
         verdicts == null ? List.of() : verdicts.skippedRecords(),
-        digests == null ? List.of() : List.of(digests));
+        digests == null || digests.buckets().equals(BucketRange.NONE)
+            ? List.of()
+            : List.of(digests));
   }
 
   private void handleHeaderRequest(Peer peer, EntryHeaderRequest request) {

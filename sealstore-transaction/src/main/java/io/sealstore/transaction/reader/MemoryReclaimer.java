@@ -25,6 +25,7 @@ final class MemoryReclaimer {
   private final SnapshotRetention retention;
   private final Supplier<ShardState> currentState;
   private final BooleanSupplier isServing;
+  private final BooleanSupplier canEvict;
   private final OnDemandTimer stepTimer;
   private boolean isStoreFull;
 
@@ -33,12 +34,14 @@ final class MemoryReclaimer {
       ReaderSettings settings,
       SnapshotRetention retention,
       Supplier<ShardState> currentState,
-      BooleanSupplier isServing) {
+      BooleanSupplier isServing,
+      BooleanSupplier canEvict) {
     this.environment = environment;
     this.settings = settings;
     this.retention = retention;
     this.currentState = currentState;
     this.isServing = isServing;
+    this.canEvict = canEvict;
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
     environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::discardOldSnapshots);
   }
@@ -47,7 +50,7 @@ final class MemoryReclaimer {
   boolean isMemoryFull() {
     ShardState state = currentState.get();
     return state.hasServed()
-        && (isStoreFull
+        && ((isStoreFull && !canEvict.getAsBoolean())
             || state.getReplayer().getCounterMemoryBytes() > settings.counterLimitBytes());
   }
 
@@ -56,14 +59,15 @@ final class MemoryReclaimer {
     ShardState state = currentState.get();
     RecordStore store = state.getStore();
     long catchUpSnapshot = state.getCatchUpSnapshot();
+    long limitBytes = getStoreLimitBytes(state);
     store.submitQuery(
         /* recordCount= */ 0,
-        () -> exceedsLimit(store) && !store.hasVersionsOverwrittenBy(catchUpSnapshot),
+        () -> store.getUsedBytes() > limitBytes && !store.hasVersionsOverwrittenBy(catchUpSnapshot),
         isFull -> isStoreFull = isFull);
   }
 
-  private boolean exceedsLimit(RecordStore store) {
-    return store.getUsedBytes() > settings.memoryLimitBytes();
+  private long getStoreLimitBytes(ShardState state) {
+    return settings.memoryLimitBytes() - state.getColdPartitions().getSizeBytes();
   }
 
   private void discardOldSnapshots() {
@@ -73,14 +77,14 @@ final class MemoryReclaimer {
     // A reader that catches up passes minutes of the log in seconds, so it must not grow further.
     long spareBytes =
         isServing.getAsBoolean()
-            ? settings.memoryLimitBytes() - store.getUsedBytes()
+            ? getStoreLimitBytes(state) - store.getUsedBytes()
             : store.getUndoBytes();
     store.setUndoLimit(Math.max(baseBytes, spareBytes));
     double share = store.getUndoBytes() > baseBytes ? MIN_RETENTION_SHARE : 1;
     retention.addSample(environment.getNanoTime(), state.getAppliedSnapshot());
     store.discardSnapshotsBelow(
         retention.findLowestSnapshot((long) (share * settings.snapshotRetentionNanos())));
-    if (exceedsLimit(store)) {
+    if (store.getUsedBytes() > getStoreLimitBytes(state)) {
       store.discardSnapshotsBelow(state.getCatchUpSnapshot());
     }
     runStep();

@@ -165,11 +165,15 @@ final class PurgeScheduler {
     return incomplete;
   }
 
-  /** A record that a pin keeps present stays in the purge, for a later request. */
+  /**
+   * A record that a pin keeps present stays in the purge, for a later request. So does one whose
+   * partition is still being loaded: a deferred write may have renewed it.
+   */
   private void sendPurge(ShardState state, Purge purge) {
     LogTime time = state.getStore().getLogTime();
     List<Key> keys =
         purge.records.stream()
+            .filter(record -> state.isResident(record.key().getPartitionHash()))
             .filter(record -> time.isExpired(record.version(), record.expiryMillis(), record::key))
             .map(DueRecord::key)
             .limit(KEYS_PER_PURGE)

@@ -173,7 +173,7 @@ final class ReadExecutor {
       case ReadRequest read -> readKeys(store, read, snapshot);
       case CompareQuery _ -> compareConditions(store, query, snapshot, PAGE_STEP_COUNT);
       case ScanRequest scan -> scanPartition(store, scan, snapshot);
-      case TableScanRequest scan -> scanTable(store, scan, snapshot);
+      case TableScanRequest scan -> scanTable(store, scan, snapshot, query.endBucket());
       default -> throw new IllegalArgumentException("query=" + query + " is not a read");
     };
   }
@@ -262,10 +262,11 @@ final class ReadExecutor {
         view.getReadTime());
   }
 
-  private ClientMessage scanTable(RecordStore store, TableScanRequest request, long snapshot) {
+  private ClientMessage scanTable(
+      RecordStore store, TableScanRequest request, long snapshot, int maxEndBucket) {
     int shardCount = request.shardCount() == 0 ? shard.shardCount() : request.shardCount();
     BucketRange requested = BucketRange.ofShard(request.shard(), shardCount);
-    int endBucket = Math.min(requested.to(), shard.buckets().to());
+    int endBucket = Math.min(Math.min(requested.to(), shard.buckets().to()), maxEndBucket);
     RecordCursor cursor;
     try {
       Key table = Key.ofScannedTable(request.table());
@@ -282,7 +283,7 @@ final class ReadExecutor {
     store.getReadCost().addSteps(PAGE_STEP_COUNT + page.sizeBytes / BYTES_PER_STEP);
     byte[] resumeToken = cursor.getResumeToken();
     if (resumeToken.length == 0 && endBucket < requested.to()) {
-      resumeToken = RecordCursor.createResumeToken(endBucket); // Another reader continues.
+      resumeToken = RecordCursor.createResumeToken(endBucket); // Possibly on another reader.
     }
     return new TableScanReply(request.requestId(), snapshot, shardCount, page.rows, resumeToken);
   }

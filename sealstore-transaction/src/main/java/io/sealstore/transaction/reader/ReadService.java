@@ -30,6 +30,8 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.transaction.checkpoint.PartitionSource;
+import io.sealstore.transaction.checkpoint.PartitionsInUse;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import io.sealstore.transaction.replay.OmittedPositions;
 import io.sealstore.transaction.store.ConditionCheck;
@@ -42,7 +44,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +77,7 @@ final class ReadService {
       ReaderSettings settings,
       Shard shard,
       SnapshotRetention retention,
-      LongConsumer partitionRequester) {
+      Supplier<PartitionSource> partitionSource) {
     this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
@@ -86,7 +88,8 @@ final class ReadService {
     this.validationScheduler =
         new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
     this.flushTimer = new OnDemandTimer(environment, () -> {});
-    this.coldReads = new ColdReads(environment, partitionRequester, this::refuseUntilCurrent);
+    this.coldReads =
+        new ColdReads(environment, shard.buckets(), partitionSource, this::refuseUntilCurrent);
     this.scheduledCounter =
         environment
             .getMetrics()
@@ -139,6 +142,12 @@ final class ReadService {
       }
     }
     submitBatch(state, batch, appliedSnapshot);
+  }
+
+  /** Adds what the unanswered requests need. The store must have delivered all results. */
+  void addPartitionsInUse(PartitionsInUse partitions) {
+    coldReads.addPartitionsInUse(partitions);
+    scheduler.forEachRequest(waiter -> ColdReads.addPartitions(waiter.request, partitions));
   }
 
   /** Refuses all requests, so that their gateways turn to another reader at once. */

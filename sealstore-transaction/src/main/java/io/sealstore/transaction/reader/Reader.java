@@ -18,6 +18,7 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.CheckpointedState;
 import io.sealstore.transaction.checkpoint.Checkpoints;
+import io.sealstore.transaction.checkpoint.PartitionsInUse;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.PartialStore;
@@ -74,7 +75,7 @@ public final class Reader {
     var retention = new SnapshotRetention(settings.snapshotRetentionNanos());
     this.lagMonitor = new LagMonitor(environment);
     this.purges = new PurgeScheduler(context, shard);
-    this.reads = new ReadService(environment, settings, shard, retention, this::requestPartition);
+    this.reads = new ReadService(environment, settings, shard, retention, this::getCheckpoints);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
     this.auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
@@ -92,6 +93,7 @@ public final class Reader {
         new Checkpoints(
             context,
             settings.checkpoints(),
+            settings.getEviction(),
             shard.buckets(),
             releases,
             fetcher,
@@ -101,7 +103,13 @@ public final class Reader {
     this.loader = new ShardLoader(environment, settings, tailer, () -> state);
     addMessageHandlers(retention);
     this.memory =
-        new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
+        new MemoryReclaimer(
+            environment,
+            settings,
+            retention,
+            () -> state,
+            () -> isServing,
+            checkpoints::canFreeMemory);
     this.memoryGuard =
         new MemoryGuard(
             environment,
@@ -128,8 +136,8 @@ public final class Reader {
         RenewSnapshot.class, (_, renewal) -> retention.renewSnapshot(renewal.snapshot()));
   }
 
-  private void requestPartition(long partitionHash) {
-    checkpoints.requestPartition(partitionHash);
+  private Checkpoints getCheckpoints() {
+    return checkpoints;
   }
 
   /** A stopping reader still answers what is in flight, while the gateways turn to others. */
@@ -140,7 +148,8 @@ public final class Reader {
     long logTimeMillis = state.getReplayer().getLogTime().millis();
     boolean isLoaded = state.isLoaded();
     // A record that is not loaded may have any expiry time.
-    long purgeDueMillis = isLoaded ? purges.findDueMillis() : 0;
+    long purgeDueMillis =
+        isLoaded ? Math.min(purges.findDueMillis(), state.getColdPartitions().findDueMillis()) : 0;
     memory.measureStore();
     RecordStore store = state.getStore();
     store.submitQuery(
@@ -188,7 +197,11 @@ public final class Reader {
     restoreStartNanos = environment.getNanoTime();
     checkpoints.startRestore(
         trimOffset,
-        new CheckpointedState(state.getReplayer(), state.getStore(), feeds.createRetention()));
+        new CheckpointedState(
+            state.getReplayer(),
+            state.getStore(),
+            state.getColdPartitions(),
+            feeds.createRetention()));
   }
 
   /** The phases overlap, so each one counts from the start of the restore. */
@@ -275,10 +288,14 @@ public final class Reader {
     metrics.setGauge(
         "reader_used_bytes",
         "Size of the records, tombstones and indexes, and of free blocks that await compaction",
-        () -> state.getStore().getUsedBytes());
+        () -> state.getStore().getUsedBytes() + state.getColdPartitions().getSizeBytes());
+    metrics.setGauge(
+        "reader_evicted_partitions",
+        "Partitions that only the checkpoint files hold",
+        () -> state.getColdPartitions().getPartitionCount());
     metrics.setGauge(
         "reader_memory_limit_bytes",
-        "Value of reader_used_bytes above which puts are refused",
+        "Value of reader_used_bytes above which commits wait for eviction",
         settings::memoryLimitBytes);
     metrics.setGauge(
         "reader_counter_limit_bytes",
@@ -286,7 +303,7 @@ public final class Reader {
         settings::counterLimitBytes);
     metrics.setGauge(
         "reader_expiring_records",
-        "Stored records with an expiry time",
+        "Records in memory that have an expiry time",
         () -> state.getStore().getExpiringRecordCount());
     metrics.setGauge(
         "reader_purge_lag_millis",
@@ -357,6 +374,11 @@ public final class Reader {
     public PartialStore startLoading() {
       logPhase("search");
       return state.startLoading();
+    }
+
+    @Override
+    public void addPartitionsInUse(PartitionsInUse partitions) {
+      reads.addPartitionsInUse(partitions);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sealstore.transaction.reader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.checkpoint.EvictionSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreSettings;
 
@@ -14,9 +15,11 @@ import io.sealstore.transaction.store.StoreSettings;
  * @param maxQueuedBytes the bound on the waiting requests, and on the unsent replies to one peer
  * @param snapshotRetentionNanos how long an unused snapshot stays readable while memory allows
  * @param digestHistorySize the number of recent offsets whose digests can be compared
- * @param memoryLimitBytes the size of the records and indexes above which gateways refuse puts and
- *     new counters
+ * @param memoryLimitBytes the memory for the records and indexes. If eviction cannot keep them
+ *     within it, gateways refuse puts and new counters.
  * @param counterLimitBytes the same limit for the heap that the counters of all shards occupy
+ * @param cacheBytes makes a reader evict as if this were its limit, if it is lower, but neither
+ *     slows nor refuses commits. With it, tests evict all the time.
  */
 public record ReaderSettings(
     ReplayFormat replayFormat,
@@ -27,7 +30,8 @@ public record ReaderSettings(
     long snapshotRetentionNanos,
     int digestHistorySize,
     long memoryLimitBytes,
-    long counterLimitBytes) {
+    long counterLimitBytes,
+    long cacheBytes) {
   public static final ReaderSettings DEFAULT =
       new ReaderSettings(
           ReplayFormat.DEFAULT,
@@ -38,7 +42,17 @@ public record ReaderSettings(
           SECONDS.toNanos(60),
           1 << 18,
           Long.MAX_VALUE,
+          Long.MAX_VALUE,
           Long.MAX_VALUE);
+
+  /** The sizes follow from others, so that tiny settings evict like the default ones. */
+  EvictionSettings getEviction() {
+    return new EvictionSettings(
+        memoryLimitBytes,
+        Math.min(memoryLimitBytes, cacheBytes),
+        /* maxPartitionBytes= */ 64L * checkpoints.stepBytes(),
+        /* expiryLeadNanos= */ snapshotRetentionNanos / 30);
+  }
 
   public ReaderSettings withMemoryLimit(long limitBytes) {
     return withMemory(store, limitBytes);
@@ -54,7 +68,8 @@ public record ReaderSettings(
         snapshotRetentionNanos,
         digestHistorySize,
         memoryLimitBytes,
-        counterLimitBytes);
+        counterLimitBytes,
+        cacheBytes);
   }
 
   public ReaderSettings withCheckpoints(CheckpointSettings newCheckpoints) {
@@ -67,7 +82,8 @@ public record ReaderSettings(
         snapshotRetentionNanos,
         digestHistorySize,
         memoryLimitBytes,
-        counterLimitBytes);
+        counterLimitBytes,
+        cacheBytes);
   }
 
   public ReaderSettings withMemory(StoreSettings newStore, long limitBytes) {
@@ -80,7 +96,8 @@ public record ReaderSettings(
         snapshotRetentionNanos,
         digestHistorySize,
         limitBytes,
-        counterLimitBytes);
+        counterLimitBytes,
+        cacheBytes);
   }
 
   public ReaderSettings withCounterLimit(long limitBytes) {
@@ -93,6 +110,21 @@ public record ReaderSettings(
         snapshotRetentionNanos,
         digestHistorySize,
         memoryLimitBytes,
-        limitBytes);
+        limitBytes,
+        cacheBytes);
+  }
+
+  public ReaderSettings withCacheSize(long newCacheBytes) {
+    return new ReaderSettings(
+        replayFormat,
+        store,
+        checkpoints,
+        maxReplyBytes,
+        maxQueuedBytes,
+        snapshotRetentionNanos,
+        digestHistorySize,
+        memoryLimitBytes,
+        counterLimitBytes,
+        newCacheBytes);
   }
 }

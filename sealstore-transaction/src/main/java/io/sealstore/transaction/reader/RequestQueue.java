@@ -36,6 +36,11 @@ final class RequestQueue<R> {
       this.awaitedPosition = Math.max(position, preferredPosition);
       this.sizeBytes = WAITER_BYTES + payloadBytes;
     }
+
+    /** Returns a waiter that is ready, with {@code newRequest}. */
+    Waiter<R> withRequest(R newRequest) {
+      return new Waiter<>(peer, newRequest, position, 0, sizeBytes - WAITER_BYTES);
+    }
   }
 
   private static final int WAITER_BYTES = 256;

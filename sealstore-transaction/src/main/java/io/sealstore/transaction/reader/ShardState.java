@@ -6,6 +6,7 @@ import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.ColdPartitions;
 import io.sealstore.transaction.store.PartialStore;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
@@ -22,17 +23,19 @@ final class ShardState implements AutoCloseable {
   private final RecordStore store;
   private final VerdictHistory history = new VerdictHistory(MAX_HISTORY_BYTES);
 
-  /** Rings, indexed by offset. */
+  /** A ring, indexed by offset. */
   private final long[] verdictDigests;
 
-  /** The store's tasks write this one. */
-  private final long[] recordDigests;
+  private final RecordDigests recordDigests;
+  private final ColdPartitions coldPartitions;
 
   /** Not null while the records are being loaded from a checkpoint's files. */
   private @Nullable PartialStore partialStore;
 
   private volatile boolean isCorrupt;
   private long appliedOffset;
+  private long overdueOffset;
+  private long nextOverdueOffset;
   private long firstReadableOffset = Long.MAX_VALUE;
   private long firstServedSnapshot = Long.MAX_VALUE;
 
@@ -43,7 +46,9 @@ final class ShardState implements AutoCloseable {
     this.replayer = replayer;
     this.store = new RecordStore(settings.store(), worker);
     this.verdictDigests = new long[settings.digestHistorySize()];
-    this.recordDigests = new long[settings.digestHistorySize()];
+    this.recordDigests = new RecordDigests(store, settings.digestHistorySize());
+    this.coldPartitions =
+        new ColdPartitions(store, storeSettings, recordDigests::prepareCorrection);
   }
 
   /**
@@ -54,7 +59,7 @@ final class ShardState implements AutoCloseable {
    */
   void finishRestore(long restoredOffset, long readableOffset) {
     firstReadableOffset = readableOffset;
-    store.setLogTime(Position.getSnapshotAt(restoredOffset), replayer.getLogTime());
+    coldPartitions.setLogTime(Position.getSnapshotAt(restoredOffset), replayer.getLogTime());
     store.discardSnapshotsBelow(Position.getSnapshotAt(readableOffset));
     history.setFirstReplayedOffset(restoredOffset + 1);
     recordAppliedOffset(restoredOffset);
@@ -62,7 +67,7 @@ final class ShardState implements AutoCloseable {
 
   /** Makes every partition wait for its records from a checkpoint's files. */
   PartialStore startLoading() {
-    partialStore = new PartialStore(store, storeSettings, buckets);
+    partialStore = new PartialStore(store, coldPartitions, storeSettings, buckets);
     return partialStore;
   }
 
@@ -78,21 +83,47 @@ final class ShardState implements AutoCloseable {
     try (PartialStore loaded = Objects.requireNonNull(partialStore)) {
       partialStore = null;
       loaded.detachStore();
-      long digest = store.getDigest();
-      for (long offset = appliedOffset; hasDigests(offset); offset--) {
-        recordDigests[(int) (offset % recordDigests.length)] = digest;
-        digest -= loaded.getDigestChange(offset);
-      }
+      recordDigests.deriveDigests(loaded::getDigestChange);
     }
   }
 
-  /** Returns false while only the {@linkplain #isResident resident} partitions may be read. */
+  /** Returns false while a restore has yet to load some partitions for the first time. */
   boolean isLoaded() {
     return partialStore == null;
   }
 
+  /** Returns false while only the {@linkplain #isResident resident} partitions may be read. */
+  boolean hasAllRecords() {
+    return isLoaded() && coldPartitions.getPartitionCount() == 0;
+  }
+
   boolean isResident(long partitionHash) {
-    return partialStore == null || partialStore.isResident(partitionHash);
+    return (partialStore == null || partialStore.isResident(partitionHash))
+        && coldPartitions.isResident(partitionHash);
+  }
+
+  ColdPartitions getColdPartitions() {
+    return coldPartitions;
+  }
+
+  /** Returns the last offset through which no write waits for an evicted partition. */
+  long findResolvedOffset() {
+    long position = coldPartitions.findFirstDeferredPosition(buckets);
+    return position == ColdPartitions.NO_POSITION
+        ? appliedOffset
+        : Position.getOffset(position) - 1;
+  }
+
+  /** Returns the last offset whose digests are complete, or are no longer worth a wait. */
+  long findSettledOffset() {
+    long offset = Math.max(findResolvedOffset(), overdueOffset);
+    return hasDigests(offset) ? offset : appliedOffset;
+  }
+
+  /** Settles the offsets that had been applied at the previous call. */
+  void settleOverdueOffsets() {
+    overdueOffset = nextOverdueOffset;
+    nextOverdueOffset = appliedOffset;
   }
 
   Replayer getReplayer() {
@@ -145,7 +176,7 @@ final class ShardState implements AutoCloseable {
   void applyBatch(long offset, byte[] entry) {
     checkNextOffset(offset);
     boolean wasFenced = replayer.isFenced();
-    replayer.applyBatch(offset, entry, partialStore == null ? store : partialStore);
+    replayer.applyBatch(offset, entry, partialStore == null ? coldPartitions : partialStore);
     EntryVerdicts verdicts = replayer.collectVerdicts();
     if (verdicts != null) {
       history.addVerdicts(verdicts);
@@ -173,14 +204,19 @@ final class ShardState implements AutoCloseable {
     history.discardBelow(lastOffset + 1);
   }
 
-  /** Returns null if {@code offset} is not among the recently applied, readable offsets. */
+  /**
+   * Returns null if {@code offset} is not among the recently applied, readable offsets. While a
+   * write through it is deferred, the result has the verdicts' digest and no buckets.
+   */
   @Nullable StateDigests findDigests(long offset) {
     if (!isLoaded() || !hasDigests(offset)) {
       return null;
     }
-    store.flushWrites();
-    int index = (int) (offset % verdictDigests.length);
-    return new StateDigests(offset, buckets, verdictDigests[index], recordDigests[index]);
+    recordDigests.applyCorrections();
+    long verdictDigest = verdictDigests[(int) (offset % verdictDigests.length)];
+    return offset <= findResolvedOffset()
+        ? new StateDigests(offset, buckets, verdictDigest, recordDigests.getDigest(offset))
+        : new StateDigests(offset, BucketRange.NONE, verdictDigest, /* recordDigest= */ 0);
   }
 
   @Override
@@ -188,6 +224,7 @@ final class ShardState implements AutoCloseable {
     if (partialStore != null) {
       partialStore.close();
     }
+    coldPartitions.close();
     store.close();
   }
 
@@ -206,8 +243,7 @@ final class ShardState implements AutoCloseable {
 
   private void recordAppliedOffset(long offset) {
     appliedOffset = offset;
-    int index = (int) (offset % verdictDigests.length);
-    verdictDigests[index] = replayer.getDigest();
-    store.submitTask(() -> recordDigests[index] = store.getDigest());
+    verdictDigests[(int) (offset % verdictDigests.length)] = replayer.getDigest();
+    recordDigests.addOffset(offset);
   }
 }

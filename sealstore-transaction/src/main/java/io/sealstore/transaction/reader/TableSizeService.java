@@ -1,5 +1,6 @@
 package io.sealstore.transaction.reader;
 
+import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
@@ -28,7 +29,7 @@ public final class TableSizeService {
         requestId,
         shard.index(),
         shard.shardCount(),
-        state.getAppliedSnapshot(),
+        Position.getSnapshotAt(state.findResolvedOffset()),
         state.getStore().listTableSizes());
   }
 }

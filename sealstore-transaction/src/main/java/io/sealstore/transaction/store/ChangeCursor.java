@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Yields, in key order, what an earlier copy of some buckets lacks: each record that was written
  * after the base snapshot, and a tombstone for each absent key that was deleted after it. Writes
- * continue meanwhile. It verifies every record, also the unchanged ones.
+ * continue meanwhile. It verifies every record in memory, also the unchanged ones. The earlier copy
+ * has the evicted ones.
  */
 public final class ChangeCursor {
   /** The base of a copy of all records, which needs no tombstones. */
@@ -32,7 +33,7 @@ public final class ChangeCursor {
 
   ChangeCursor(RecordStore store, BucketRange buckets, DeletedKeys deletedKeys, long baseSnapshot) {
     this.store = store;
-    this.cursor = store.openVerifyingCursor(buckets);
+    this.cursor = new VerifyingCursor(store, buckets, /* skipsEvicted= */ baseSnapshot != NO_BASE);
     this.deletedKeys = deletedKeys;
     this.baseSnapshot = baseSnapshot;
     this.bucket = buckets.from();

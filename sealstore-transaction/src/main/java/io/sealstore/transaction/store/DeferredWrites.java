@@ -94,6 +94,21 @@ final class DeferredWrites implements AutoCloseable {
     bucketLists[bucket] = keptSize == 0 ? null : list;
   }
 
+  /** Returns {@link ColdPartitions#NO_POSITION} if {@code bucket} has no mutation. */
+  long findFirstPosition(int bucket) {
+    LongList list = findList(bucket);
+    return list == null ? ColdPartitions.NO_POSITION : NativeMemory.getLong(list.values[1]);
+  }
+
+  /** Visits the partition hash of each mutation in order, while {@code visitor} returns true. */
+  void visitHashes(int bucket, LongPredicate visitor) {
+    LongList list = findList(bucket);
+    int index = 0;
+    while (list != null && index < list.size && visitor.test(list.values[index])) {
+      index += 2;
+    }
+  }
+
   @Override
   public void close() {
     pool.close();

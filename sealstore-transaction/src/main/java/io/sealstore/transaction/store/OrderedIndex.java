@@ -260,6 +260,18 @@ final class OrderedIndex {
     }
   }
 
+  /** Frees the nodes of a tree, and adds its records to {@code records}. */
+  void freeTree(long node, LongList records) {
+    for (int index = 0; index < getCount(node); index++) {
+      if (getHeight(node) == 0) {
+        records.add(getRecord(node, index));
+      } else {
+        freeTree(getChild(node, index), records);
+      }
+    }
+    freeNode(node);
+  }
+
   private void freeNode(long node) {
     allocator.freeBlock(node, getSizeBytes(node));
   }

@@ -5,6 +5,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.transaction.format.MutationSink;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -18,6 +19,7 @@ import org.agrona.collections.LongHashSet;
  */
 public final class PartialStore implements MutationSink, AutoCloseable {
   private final RecordStore store;
+  private final MutationSink target;
 
   private final DeferredWrites deferredWrites;
   private final KeySlice key = new KeySlice();
@@ -29,9 +31,15 @@ public final class PartialStore implements MutationSink, AutoCloseable {
   private final Long2LongHashMap digestChanges = new Long2LongHashMap(/* missingValue= */ 0);
 
   private final BitSet missingBuckets = new BitSet();
+  private IntConsumer bucketListener = _ -> {};
 
-  /** {@code store} must have had no mutation. */
-  public PartialStore(RecordStore store, StoreSettings settings, BucketRange buckets) {
+  /**
+   * @param store one that has had no mutation
+   * @param target passes the mutations of the loaded partitions to {@code store}
+   */
+  public PartialStore(
+      RecordStore store, MutationSink target, StoreSettings settings, BucketRange buckets) {
+    this.target = target;
     this.store = store;
 
     this.deferredWrites = new DeferredWrites(settings);
@@ -40,8 +48,17 @@ public final class PartialStore implements MutationSink, AutoCloseable {
   }
 
   public boolean isResident(long partitionHash) {
-    return !missingBuckets.get(BucketRange.getBucket(partitionHash))
+    return isBucketLoaded(BucketRange.getBucket(partitionHash))
         || residentHashes.contains(partitionHash);
+  }
+
+  public boolean isBucketLoaded(int bucket) {
+    return !missingBuckets.get(bucket);
+  }
+
+  /** {@code listener} gets each bucket that is loaded, before its deferred mutations follow. */
+  public void setBucketListener(IntConsumer listener) {
+    bucketListener = listener;
   }
 
   /** Returns whether every partition is resident. */
@@ -89,7 +106,7 @@ public final class PartialStore implements MutationSink, AutoCloseable {
 
   @Override
   public void setLogTime(long position, LogTime time) {
-    store.setLogTime(position, time);
+    target.setLogTime(position, time);
   }
 
   /**
@@ -130,6 +147,7 @@ public final class PartialStore implements MutationSink, AutoCloseable {
   public void finishBuckets(BucketRange buckets) {
     for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
       missingBuckets.clear(bucket);
+      bucketListener.accept(bucket);
       deferredWrites.removeWrites(bucket, _ -> true, this::applyWrite);
     }
   }
@@ -166,7 +184,7 @@ public final class PartialStore implements MutationSink, AutoCloseable {
       int valueSize,
       long expiryMillis) {
     store.allowEarlierPosition();
-    store.applyMutation(
+    target.applyMutation(
         position,
         bytes,
         prefixOffset,

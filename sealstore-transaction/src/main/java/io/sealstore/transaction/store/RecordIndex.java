@@ -9,6 +9,7 @@ import io.sealstore.Key;
 import io.sealstore.protocol.KeyHashes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,6 +253,25 @@ final class RecordIndex {
     }
   }
 
+  /**
+   * Removes and frees a block of the partition index, and the records of a header. {@code visitor}
+   * gets each record and tombstone before that, with its key.
+   */
+  void removeHead(long head, KeySlice headKey, ObjLongConsumer<KeySlice> visitor) {
+    if (isPartitionHeader(head)) {
+      var records = new LongList();
+      orderedIndex.freeTree(getRoot(head), records);
+      KeySlice key = new KeySlice().copyPrefix(headKey);
+      for (int index = 0; index < records.size; index++) {
+        visitor.accept(key.loadSortKey(records.values[index]), records.values[index]);
+        removeBlock(key, records.values[index]);
+      }
+    } else {
+      visitor.accept(headKey, head);
+    }
+    removeBlock(headKey, head);
+  }
+
   /** Adds the records with an expiry time that {@code locator} may stand for. */
   void collectExpiringRecords(long locator, LongList records) {
     for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
@@ -323,6 +343,15 @@ final class RecordIndex {
     } else {
       setRoot(header, root);
     }
+  }
+
+  private void removeBlock(KeySlice key, long block) {
+    long slot = hashIndex.findFirstSlot(getLocator(key));
+    while (getBlock(requireSlot(slot, key)) != block) {
+      slot = findNextSlot(slot);
+    }
+    hashIndex.removeSlot(getLocator(key), slot);
+    freeBlock(block);
   }
 
   private static void setRoot(long partitionHeader, long root) {

@@ -13,7 +13,6 @@ import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.WriteBatch.Kind;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -353,10 +352,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * only the latest can match the digest.
    */
   public VerifyingCursor openVerifyingCursor(BucketRange buckets) {
-    long digest = Arrays.stream(listBucketDigests(buckets)).sum();
-    var cursor = new VerifyingCursor(openCopyCursor(buckets), buckets, digest);
-    totals.addCursor(cursor);
-    return cursor;
+    return new VerifyingCursor(this, buckets, /* skipsEvicted= */ false);
   }
 
   /** Starts to keep the deleted keys, which {@link #openChangeCursor} needs. */
@@ -387,7 +383,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return new ChangeCursor(this, buckets, getDeletedKeys(), baseSnapshot);
   }
 
-  private DeletedKeys getDeletedKeys() {
+  DeletedKeys getDeletedKeys() {
     flushWrites();
     return Objects.requireNonNull(deletedKeys, "trackDeletedKeys() has not been called");
   }
@@ -508,11 +504,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * tombstones of absent records count toward {@link #getUndoBytes} instead.
    */
   public long getUsedBytes() {
-    flushWrites();
-    return recordAllocator.getAllocatedBytes()
-        + indexAllocator.getAllocatedBytes()
-        + compactor.getExcessBytes()
-        - undoLog.getTombstoneBytes();
+    return getAllocatedBytes() + compactor.getExcessBytes();
   }
 
   /** Returns the native memory in use, including indexes, undo log and free blocks. */
@@ -527,6 +519,28 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     operations.discardOperations();
     isClosed = true;
     pool.close();
+  }
+
+  long getAllocatedBytes() {
+    flushWrites();
+    return recordAllocator.getAllocatedBytes()
+        + indexAllocator.getAllocatedBytes()
+        - undoLog.getTombstoneBytes();
+  }
+
+  WriteBatcher getBatcher() {
+    checkOpen();
+    return batcher;
+  }
+
+  RecordTotals getTotals() {
+    flushWrites();
+    return totals;
+  }
+
+  ExpiryQueue getExpiries() {
+    flushWrites();
+    return expiries;
   }
 
   RecordIndex getIndex() {

@@ -7,11 +7,13 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The count, size and digest of the live records. A digest is the sum of the hashes of each
- * record's key, version, value and expiry time, so it does not depend on the order of the writes.
+ * The count, size and digest of the live records, including the evicted ones. A digest is the sum
+ * of the hashes of each record's key, version, value and expiry time, so it does not depend on the
+ * order of the writes.
  */
 final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -33,6 +35,10 @@ final class RecordTotals {
   private final long[] pendingChanges = new long[256 * (1 + BUCKET_WIDTH)];
 
   private int pendingEnd;
+
+  /** Per bucket, the part of its digest that belongs to evicted records. */
+  private final long[] evictedDigests = new long[BucketRange.BUCKET_COUNT];
+
   private final List<VerifyingCursor> cursors = new ArrayList<>();
   private byte[] valueBuffer = KeySlice.NO_BYTES;
   private long digest;
@@ -61,10 +67,7 @@ final class RecordTotals {
   /** Hashes the stored value, so a value that was corrupted in memory changes the digest. */
   void removeRecord(KeySlice key, long record) {
     int valueSize = Records.getValueSize(record);
-    if (valueBuffer.length < valueSize) {
-      valueBuffer = new byte[SlabAllocator.roundUpSize(valueSize)];
-    }
-    NativeMemory.copyToArray(Records.getValueAddress(record), valueBuffer, 0, valueSize);
+    copyValue(record, valueSize);
     updateTotals(
         -1,
         key,
@@ -72,6 +75,25 @@ final class RecordTotals {
         RecordChecksums.hashValue(valueBuffer, 0, valueSize),
         valueSize,
         Records.getExpiryMillis(record));
+  }
+
+  /**
+   * Notes that {@code record} leaves the memory. It verifies the record, which the files replace.
+   */
+  void evictRecord(KeySlice key, long record) {
+    copyValue(record, Records.getValueSize(record));
+    long valueHash = RecordChecksums.verifyValue(record, valueBuffer, 0);
+    addEvictedDigest(
+        key,
+        hashRecord(key, Records.getVersion(record), valueHash, Records.getExpiryMillis(record)));
+  }
+
+  void reloadRecord(KeySlice key, long version, long valueHash, long expiryMillis) {
+    addEvictedDigest(key, -hashRecord(key, version, valueHash, expiryMillis));
+  }
+
+  long[] listEvictedDigests(BucketRange buckets) {
+    return Arrays.copyOfRange(evictedDigests, buckets.from(), buckets.to());
   }
 
   /** Passes each later change of the digest to {@code cursor}, instead of one that it overlaps. */
@@ -102,6 +124,21 @@ final class RecordTotals {
 
   long getDataBytes() {
     return dataBytes;
+  }
+
+  private void copyValue(long record, int valueSize) {
+    if (valueBuffer.length < valueSize) {
+      valueBuffer = new byte[SlabAllocator.roundUpSize(valueSize)];
+    }
+    NativeMemory.copyToArray(Records.getValueAddress(record), valueBuffer, 0, valueSize);
+  }
+
+  private void addEvictedDigest(KeySlice key, long digestDelta) {
+    int bucket = BucketRange.getBucket(key.partitionHash);
+    evictedDigests[bucket] += digestDelta;
+    for (int index = 0; index < cursors.size(); index++) {
+      cursors.get(index).recordEviction(bucket, key, digestDelta);
+    }
   }
 
   private void updateTotals(

@@ -69,7 +69,7 @@ final class RecordWriter {
       if (!isRestored(write)) {
         applyWrite(write, index.findPrefetchedRecord(write.key, writeIndex));
       }
-      if (digestListener != null && write.kind != Kind.RESTORE) {
+      if (digestListener != null && write.kind.isMutation()) {
         digestListener.accept(write.position, totals.getDigest() - previousDigest);
       }
     }
@@ -87,7 +87,7 @@ final class RecordWriter {
   }
 
   private boolean isRestored(Write write) {
-    return write.kind != Kind.RESTORE && isRestored(write.key.partitionHash, write.position);
+    return write.kind.isMutation() && isRestored(write.key.partitionHash, write.position);
   }
 
   /** Returns whether the restored records include a write. The owner may call this at any time. */
@@ -99,7 +99,7 @@ final class RecordWriter {
   private void applyWrite(Write write, long record) {
     if (write.kind == Kind.DELETE || write.kind == Kind.PURGE) {
       applyDelete(write, record);
-    } else {
+    } else if (write.kind != Kind.RELOAD || record == NULL) {
       applyPut(write, record);
     }
     undoLog.enforceSizeBound();
@@ -196,7 +196,11 @@ final class RecordWriter {
     }
     long valueHash = RecordChecksums.hashValue(key.bytes, write.valueOffset, write.valueSize);
     RecordChecksums.writeChecksums(record, key, valueHash);
-    totals.addRecord(key, write.position, valueHash, write.valueSize, write.expiryMillis);
+    if (write.kind == Kind.RELOAD) {
+      totals.reloadRecord(key, write.position, valueHash, write.expiryMillis);
+    } else {
+      totals.addRecord(key, write.position, valueHash, write.valueSize, write.expiryMillis);
+    }
     if (write.expiryMillis != NO_EXPIRY) {
       expiries.addRecord(key, write.position, write.expiryMillis);
     }

@@ -23,6 +23,11 @@ final class TableBuckets {
     copiedBits.set(bit);
   }
 
+  boolean containsBucket(Key table, int bucket) {
+    int bit = getFirstBit(table.getEncoded(), 0) + bucket;
+    return bits.get(bit) || copiedBits.get(bit);
+  }
+
   /** Returns the lowest bucket of {@code table} from {@code bucket} on, or the bucket count. */
   int findNextBucket(Key table, int bucket) {
     int firstBit = getFirstBit(table.getEncoded(), 0);

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.store;
 
 import io.sealstore.protocol.BucketRange;
+import java.util.Arrays;
 
 /**
  * A cursor over the records of some buckets that checks what it yields against the store's digest,
@@ -10,6 +11,7 @@ import io.sealstore.protocol.BucketRange;
 public final class VerifyingCursor {
   private final RecordCursor cursor;
   private final BucketRange buckets;
+  private final boolean skipsEvicted;
 
   private final long[] bucketDigests;
 
@@ -19,11 +21,21 @@ public final class VerifyingCursor {
   private boolean hasMoreRecords = true;
   private boolean isCorrupt;
 
-  VerifyingCursor(RecordCursor cursor, BucketRange buckets, long bucketsDigest) {
-    this.cursor = cursor;
+  /**
+   * @param skipsEvicted whether an evicted record counts as visited. Otherwise the cursor does not
+   *     match the digest if it passes one.
+   */
+  VerifyingCursor(RecordStore store, BucketRange buckets, boolean skipsEvicted) {
+    this.cursor = store.openCopyCursor(buckets);
     this.buckets = buckets;
-    this.bucketDigests = new long[buckets.getBucketCount()];
-    this.unvisitedDigest = bucketsDigest;
+    this.skipsEvicted = skipsEvicted;
+    this.bucketDigests =
+        skipsEvicted
+            ? store.getTotals().listEvictedDigests(buckets)
+            : new long[buckets.getBucketCount()];
+    this.unvisitedDigest =
+        Arrays.stream(store.listBucketDigests(buckets)).sum() - Arrays.stream(bucketDigests).sum();
+    store.getTotals().addCursor(this);
   }
 
   /** See {@link RecordCursor#visitRecords}. */
@@ -85,6 +97,14 @@ public final class VerifyingCursor {
   void recordWrite(int bucket, KeySlice key, long digestDelta) {
     if (buckets.contains(bucket) && !cursor.hasVisited(key)) {
       unvisitedDigest += digestDelta;
+    }
+  }
+
+  /** {@code digestDelta} is the negated digest of a record that is loaded again. */
+  void recordEviction(int bucket, KeySlice key, long digestDelta) {
+    if (skipsEvicted && buckets.contains(bucket) && !cursor.hasVisited(key)) {
+      unvisitedDigest -= digestDelta;
+      bucketDigests[bucket - buckets.from()] += digestDelta;
     }
   }
 }

@@ -15,7 +15,13 @@ final class WriteBatch {
     /** A delete of an expired record, which is never a fence. */
     PURGE,
     /** A put that does not save the overwritten version. */
-    RESTORE
+    RESTORE,
+    /** Brings an evicted record back, which the totals include already. */
+    RELOAD;
+
+    boolean isMutation() {
+      return this != RESTORE && this != RELOAD;
+    }
   }
 
   /** A reusable view of one write. */

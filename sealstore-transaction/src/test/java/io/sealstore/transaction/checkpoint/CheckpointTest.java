@@ -59,7 +59,8 @@ class CheckpointTest {
           MILLISECONDS.toNanos(500),
           1024,
           /* memoryLimitBytes= */ Long.MAX_VALUE,
-          Long.MAX_VALUE);
+          /* counterLimitBytes= */ Long.MAX_VALUE,
+          /* cacheBytes= */ Long.MAX_VALUE);
 
   private final ReaderCluster cluster = new ReaderCluster(SETTINGS);
   private final RandomRecords generator = new RandomRecords(1);

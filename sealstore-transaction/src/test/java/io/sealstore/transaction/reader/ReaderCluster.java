@@ -47,7 +47,8 @@ final class ReaderCluster implements Scheduler, AutoCloseable {
           /* snapshotRetentionNanos= */ SECONDS.toNanos(5),
           /* digestHistorySize= */ 16,
           /* memoryLimitBytes= */ Long.MAX_VALUE,
-          Long.MAX_VALUE);
+          /* counterLimitBytes= */ Long.MAX_VALUE,
+          /* cacheBytes= */ Long.MAX_VALUE);
 
   private static final String LOG_NODE_ID = "log";
 

@@ -51,7 +51,7 @@ class PartialStoreTest {
     StoreSettings settings =
         StoreSettings.ofTinySizes(/* maxUndoBytes= */ 256L << random.nextInt(9));
     try (var store = new RecordStore(settings);
-        var partial = new PartialStore(store, settings, BucketRange.ALL)) {
+        var partial = new PartialStore(store, store, settings, BucketRange.ALL)) {
       for (int offset = 1; offset <= SAVED_OFFSET; offset++) {
         applyEntry(offset, List.of(reference));
       }

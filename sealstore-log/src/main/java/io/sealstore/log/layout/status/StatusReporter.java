@@ -320,7 +320,7 @@ public final class StatusReporter {
           new Problem(
               "The records of reader nodes="
                   + fullIds
-                  + " exceed their memory limit, so puts into their shards are refused.",
+                  + " exceed their memory limit and cannot be evicted, so puts into their shards are refused.",
               "Add shards, give these nodes more memory, or delete records or idempotency keys in transactions without puts. If replay_counter_bytes exceeds reader_counter_limit_bytes, give the readers more heap or bring counters to 0."));
     }
   }

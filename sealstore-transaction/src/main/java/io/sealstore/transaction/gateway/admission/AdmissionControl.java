@@ -189,7 +189,7 @@ public final class AdmissionControl {
     return new Refusal(
         request.requestId(),
         Refusal.Reason.OVERLOADED,
-        "the disks are nearly full, and the checkpoint that frees them is behind");
+        "a reader's memory or the disks are nearly full, and the checkpoint that frees them is behind");
   }
 
   public Refusal createDiskFullRefusal(long requestId) {

@@ -1,0 +1,342 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
+import io.sealstore.transaction.checkpoint.LayerFetcher.Fetch;
+import io.sealstore.transaction.file.CheckpointFile;
+import io.sealstore.transaction.file.HashRange;
+import io.sealstore.transaction.file.RecordBuffer;
+import io.sealstore.transaction.store.ColdPartitions;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads evicted partitions: for reads, for their deferred writes, before their records expire, and
+ * for a full copy of their slice (rule 11).
+ *
+ * <p>A bucket's evicted records come from its <i>base</i>, the checkpoint that the catalog had at
+ * their eviction. A newer one has the same records for them, unless it includes a write that is
+ * still deferred here. Then the base stays, and those writes are loaded before its files are gone.
+ */
+final class ColdLoader {
+  /** The lookups of reads. Their queue outlasts the reads that time out. */
+  private static final int MAX_LOOKUP_COUNT = 1 << 16;
+
+  /** No other lookup starts above this number, so that few are ahead of a read. */
+  private static final int MAX_BACKGROUND_LOOKUP_COUNT = 32;
+
+  private static final int MAX_SCAN_COUNT = 3;
+  private static final int STEPS_PER_SCAN = 16;
+
+  /** The side of the reader's memory. */
+  interface Listener {
+    /** Returns false while eviction has to make room first. */
+    boolean hasRoom();
+
+    void handleLookupEnd(int bucket);
+
+    void handleScanEnd(BucketRange buckets);
+
+    /** The base of a deferred write has been deleted, so the state must be replaced. */
+    void handleLostBase();
+  }
+
+  private final CheckpointSettings settings;
+  private final CheckpointCatalog catalog;
+  private final LayerFetcher fetcher;
+  private final CheckpointedState state;
+  private final ColdPartitions partitions;
+  private final Listener listener;
+  private final Metrics.Counter lookupCounter;
+  private final Metrics.Counter scanCounter;
+
+  private final @Nullable Checkpoint[] bases = new Checkpoint[BucketRange.BUCKET_COUNT];
+
+  /** Per bucket, the position through which deferred writes are loaded whatever the memory. */
+  private final long[] requiredPositions = new long[BucketRange.BUCKET_COUNT];
+
+  private final int[] fetchCounts = new int[BucketRange.BUCKET_COUNT];
+  private final BitSet scannedBuckets = new BitSet();
+  private final Map<Long, Fetch> lookupsByHash = new LinkedHashMap<>();
+  private final Map<BucketRange, Fetch> scansByBuckets = new LinkedHashMap<>();
+  private int nextDeferredBucket;
+  private int nextDueBucket;
+
+  ColdLoader(
+      Metrics metrics,
+      CheckpointSettings settings,
+      CheckpointCatalog catalog,
+      LayerFetcher fetcher,
+      CheckpointedState state,
+      Listener listener) {
+    this.settings = settings;
+    this.catalog = catalog;
+    this.fetcher = fetcher;
+    this.state = state;
+    this.partitions = state.coldPartitions();
+    this.listener = listener;
+    this.lookupCounter = FileLoader.getLookupCounter(metrics);
+    this.scanCounter = getScanCounter(metrics);
+  }
+
+  static Metrics.Counter getScanCounter(Metrics metrics) {
+    return metrics.getCounter("reader_file_scans", "Ranges of evicted buckets that were loaded");
+  }
+
+  /** Loads the evicted partition with {@code partitionHash} for a read. */
+  void requestPartition(long partitionHash) {
+    if (lookupsByHash.size() < MAX_LOOKUP_COUNT
+        && (!partitions.isStalled() || !hasDeferredWrite(partitionHash))) {
+      startLookup(partitionHash);
+    }
+  }
+
+  /**
+   * Starts to load the first of {@code buckets} that need it, if there is room.
+   *
+   * @param isRequired whether a checkpoint needs them, which makes their writes evictable
+   * @return the size of the buckets that it has started
+   */
+  long requestBuckets(BucketRange buckets, boolean isRequired) {
+    int from = buckets.from();
+    while (from < buckets.to() && !needsScan(from)) {
+      from++;
+    }
+    if (from == buckets.to() || scansByBuckets.size() == MAX_SCAN_COUNT || !listener.hasRoom()) {
+      return 0;
+    }
+    boolean mayLoadWrites = isRequired || !partitions.isStalled();
+    int to = from;
+    long sizeBytes = 0;
+    while (to < buckets.to()
+        && sizeBytes < (long) STEPS_PER_SCAN * settings.stepBytes()
+        && !scannedBuckets.get(to)
+        && (mayLoadWrites || partitions.getFirstDeferredPosition(to) == ColdPartitions.NO_POSITION)
+        && (partitions.isBucketResident(to) || getBase(to).offset() == getBase(from).offset())) {
+      sizeBytes += estimateBucketBytes(to++);
+    }
+    if (to > from) {
+      startScan(new BucketRange(from, to));
+    }
+    return sizeBytes;
+  }
+
+  /** Loads the deferred writes of {@code buckets} through {@code snapshot}, whatever the memory. */
+  void requireWrites(BucketRange buckets, long snapshot) {
+    for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
+      requiredPositions[bucket] = Math.max(requiredPositions[bucket], snapshot);
+    }
+  }
+
+  /** The catalog must already contain the manifest at {@code offset}. */
+  void handleManifest(BucketRange buckets, long offset) {
+    requireWrites(buckets, Position.getSnapshotAt(offset));
+    for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
+      updateBase(bucket);
+    }
+  }
+
+  /** Returns false if no partition of {@code bucket} may be evicted at present. */
+  boolean prepareEviction(int bucket) {
+    if (fetchCounts[bucket] > 0) {
+      return false; // The fetch may be older than the partition's next eviction.
+    }
+    if (partitions.isBucketResident(bucket)) {
+      bases[bucket] = catalog.getCheckpoint(bucket);
+    }
+    return getBase(bucket).offset() == catalog.getCheckpoint(bucket).offset();
+  }
+
+  /** Starts to load the partitions that have deferred writes, with the buckets taking turns. */
+  void loadDeferredWrites() {
+    int startBucket = nextDeferredBucket;
+    if (loadDeferredWrites(startBucket, BucketRange.BUCKET_COUNT)) {
+      var _ = loadDeferredWrites(0, startBucket);
+    }
+  }
+
+  /** Starts to load the partitions with a record that expires by {@code timeMillis}. */
+  void loadDuePartitions(long timeMillis) {
+    for (int count = 0; count < BucketRange.BUCKET_COUNT && canStartLookup(); count++) {
+      int bucket = nextDueBucket;
+      nextDueBucket = (bucket + 1) % BucketRange.BUCKET_COUNT;
+      if (!partitions.isBucketResident(bucket) && !scannedBuckets.get(bucket)) {
+        var batch = new LookupBatch(bucket);
+        partitions.visitDueHashes(bucket, timeMillis, batch::addHash);
+        batch.startLoading(/* isRequired= */ false);
+      }
+    }
+  }
+
+  /** No call of the listener, and no use of the store, follows. */
+  void stopLoading() {
+    List.copyOf(lookupsByHash.values()).forEach(Fetch::cancel);
+    scansByBuckets.values().forEach(Fetch::cancel);
+  }
+
+  /** Returns whether further lookups can start. */
+  private boolean loadDeferredWrites(int fromBucket, int toBucket) {
+    for (int bucket = partitions.findDeferredBucket(fromBucket);
+        bucket >= 0 && bucket < toBucket;
+        bucket = partitions.findDeferredBucket(bucket + 1)) {
+      if (!canStartLookup()) {
+        nextDeferredBucket = bucket;
+        return false;
+      }
+      boolean isRequired = partitions.getFirstDeferredPosition(bucket) <= requiredPositions[bucket];
+      if (!scannedBuckets.get(bucket)
+          && (!partitions.isStalled() || (isRequired && listener.hasRoom()))) {
+        var batch = new LookupBatch(bucket);
+        partitions.visitDeferredHashes(bucket, batch::addHash);
+        batch.startLoading(isRequired);
+      }
+    }
+    return true;
+  }
+
+  private boolean canStartLookup() {
+    return lookupsByHash.size() < MAX_BACKGROUND_LOOKUP_COUNT
+        && scansByBuckets.size() < MAX_SCAN_COUNT;
+  }
+
+  private boolean hasDeferredWrite(long partitionHash) {
+    var hashes = new LongHashSet();
+    partitions.visitDeferredHashes(
+        BucketRange.getBucket(partitionHash), hash -> hash != partitionHash || !hashes.add(hash));
+    return !hashes.isEmpty();
+  }
+
+  private boolean needsScan(int bucket) {
+    return !partitions.isBucketResident(bucket) && !scannedBuckets.get(bucket);
+  }
+
+  private long estimateBucketBytes(int bucket) {
+    return state.estimateRecordBytes(new BucketRange(bucket, bucket + 1));
+  }
+
+  private Checkpoint getBase(int bucket) {
+    updateBase(bucket);
+    return Objects.requireNonNull(bases[bucket]);
+  }
+
+  private void updateBase(int bucket) {
+    Checkpoint newest = catalog.getCheckpoint(bucket);
+    if (partitions.getFirstDeferredPosition(bucket) > Position.getSnapshotAt(newest.offset())) {
+      bases[bucket] = newest;
+    }
+  }
+
+  private void startLookup(long hash) {
+    if (lookupsByHash.containsKey(hash)) {
+      return;
+    }
+    int bucket = BucketRange.getBucket(hash);
+    var buckets = new BucketRange(bucket, bucket + 1);
+    List<CheckpointFile> layers = getBase(bucket).manifest().files();
+    lookupCounter.increment();
+    fetchCounts[bucket]++;
+    Runnable endLookup =
+        () -> {
+          lookupsByHash.remove(hash);
+          fetchCounts[bucket]--;
+          listener.handleLookupEnd(bucket);
+        };
+    lookupsByHash.put(
+        hash,
+        fetcher.fetchPartition(
+            layers,
+            hash,
+            partitions::loadRecord,
+            /* onFinished= */ () -> {
+              partitions.finishPartition(hash);
+              endLookup.run();
+            },
+            /* onMissing= */ () -> {
+              endLookup.run();
+              checkBases(buckets);
+            }));
+  }
+
+  private void startScan(BucketRange buckets) {
+    scanCounter.increment();
+    scannedBuckets.set(buckets.from(), buckets.to());
+    streamBuckets(buckets).forEach(bucket -> fetchCounts[bucket]++);
+    Runnable endScan =
+        () -> {
+          scansByBuckets.remove(buckets);
+          scannedBuckets.clear(buckets.from(), buckets.to());
+          streamBuckets(buckets).forEach(bucket -> fetchCounts[bucket]--);
+          listener.handleScanEnd(buckets);
+        };
+    scansByBuckets.put(
+        buckets,
+        fetcher.fetchRange(
+            getBase(buckets.from()).manifest().files(),
+            HashRange.ofBuckets(buckets),
+            this::loadRecords,
+            /* onFinished= */ () -> {
+              streamBuckets(buckets).forEach(partitions::finishBucket);
+              endScan.run();
+            },
+            /* onMissing= */ () -> {
+              endScan.run();
+              checkBases(buckets);
+            }));
+  }
+
+  /** A scan waits for the store, so that the event loop, which replays, does not have to. */
+  private void loadRecords(RecordBuffer records, Runnable onConsumed) {
+    records.emitRecords(partitions::loadRecord);
+    state.store().submitQuery(/* recordCount= */ 0, () -> records, _ -> onConsumed.run());
+  }
+
+  /** While the catalog has a missing file, it is only unavailable, and the next request retries. */
+  private void checkBases(BucketRange buckets) {
+    if (streamBuckets(buckets).anyMatch(this::hasReplacedBase)) {
+      listener.handleLostBase();
+    }
+  }
+
+  private boolean hasReplacedBase(int bucket) {
+    List<CheckpointFile> liveFiles = catalog.getCheckpoint(bucket).manifest().files();
+    return !liveFiles.containsAll(getBase(bucket).manifest().files());
+  }
+
+  private static IntStream streamBuckets(BucketRange buckets) {
+    return IntStream.range(buckets.from(), buckets.to());
+  }
+
+  /** Partitions of one bucket that no read waits for. If they are many, one scan loads them. */
+  private final class LookupBatch {
+    private final int bucket;
+    private final LongHashSet hashes = new LongHashSet();
+
+    LookupBatch(int bucket) {
+      this.bucket = bucket;
+    }
+
+    /** Returns whether it takes more. */
+    boolean addHash(long hash) {
+      if (!lookupsByHash.containsKey(hash)) {
+        hashes.add(hash);
+      }
+      return hashes.size() < MAX_BACKGROUND_LOOKUP_COUNT;
+    }
+
+    void startLoading(boolean isRequired) {
+      if (hashes.size() == MAX_BACKGROUND_LOOKUP_COUNT) {
+        var _ = requestBuckets(new BucketRange(bucket, bucket + 1), isRequired);
+      } else {
+        hashes.forEachLong(ColdLoader.this::startLookup);
+      }
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.sealstore.transaction.checkpoint;
+
+/**
+ * What a reader keeps in memory. None of this affects a verdict or a digest.
+ *
+ * @param limitBytes the memory for the records and their indexes
+ * @param cacheBytes the size that eviction aims at, which is at most {@code limitBytes}
+ * @param maxPartitionBytes a larger partition is never evicted
+ * @param expiryLeadNanos how long before its first record expires a partition is loaded again
+ */
+public record EvictionSettings(
+    long limitBytes, long cacheBytes, long maxPartitionBytes, long expiryLeadNanos) {
+  /** Returns the size of the records that one file of a checkpoint may bring into memory. */
+  long getMaxSliceBytes() {
+    return limitBytes / 8;
+  }
+}

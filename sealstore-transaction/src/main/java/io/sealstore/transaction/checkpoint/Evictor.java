@@ -1,0 +1,503 @@
+package io.sealstore.transaction.checkpoint;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.Position;
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
+import io.sealstore.transaction.store.ColdPartitions;
+import io.sealstore.transaction.store.CorruptRecordException;
+import io.sealstore.transaction.store.EvictionRule;
+import io.sealstore.transaction.store.EvictionSweep;
+import io.sealstore.transaction.store.PartialStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one state's records within the memory limit, by evicting partitions that the checkpoint
+ * holds unchanged (rule 11). A CLOCK hand passes the buckets, and takes more the fuller the memory
+ * is. If only dirty partitions remain, it asks for a checkpoint and slows the commits meanwhile.
+ */
+final class Evictor {
+  /** What the hand evicts from a share of the cache size on. */
+  private enum Pressure {
+    NONE(0),
+    /** Partitions without a recent read, whose old versions no snapshot needs. */
+    LOW(0.85),
+    /** Also those that were read. */
+    MEDIUM(0.9),
+    /** Also those that were written, which ends the snapshots before the write. */
+    HIGH(0.95);
+
+    final double minShare;
+
+    Pressure(double minShare) {
+      this.minShare = minShare;
+    }
+  }
+
+  /** From the limit to this share of it, commits slow down. Above it, writes stay deferred. */
+  private static final double MAX_DIRTY_SHARE = 1.125;
+
+  /** After this time above that share, the memory is full even if a checkpoint would free it. */
+  private static final long MAX_STALL_NANOS = 3 * Timing.SETTLING_TIME_NANOS;
+
+  /** Below the limit, a checkpoint has to free this share of it, after as much log. */
+  private static final double MIN_CHECKPOINT_SHARE = 0.125;
+
+  /** About half a millisecond. */
+  private static final int VISITS_PER_STEP = 2048;
+
+  /** A pass that frees less than this share of the limit is not repeated at once. */
+  private static final double MIN_PASS_SHARE = 1.0 / 32;
+
+  private static final double SCANNED_SHARE = 1.0 / 32;
+
+  /** The pause after such a pass, per step, leaves it 5% of the time. */
+  private static final long PAUSE_NANOS_PER_STEP = 10 * Timing.STEP_DELAY_NANOS;
+
+  /** The reader's side. */
+  interface Listener {
+    void addPartitionsInUse(PartitionsInUse partitions);
+
+    /** Returns the offset through which the state has restored or replayed the catalog's files. */
+    long getKnownOffset();
+
+    void handleCorruptRecords();
+
+    /** See {@link ColdLoader.Listener#handleLostBase}. */
+    void handleLostBase();
+  }
+
+  private final Environment environment;
+  private final EvictionSettings settings;
+  private final BucketRange buckets;
+  private final CheckpointCatalog catalog;
+  private final CheckpointedState state;
+  private final ColdPartitions partitions;
+  private final Listener listener;
+  private final ColdLoader loader;
+  private final ReferenceBits references;
+  private final OnDemandTimer stepTimer;
+  private final Metrics.Counter evictionCounter;
+
+  /** The slices that a full copy needs. */
+  private final List<BucketRange> pinnedRanges = new ArrayList<>();
+
+  /** The buckets in which the hand may find something. */
+  private final BitSet dueBuckets = new BitSet();
+
+  /** Those of them that the pass over all buckets has yet to visit. */
+  private final BitSet unvisitedBuckets = new BitSet();
+
+  /** The buckets that scans have loaded. They go first, so that scans displace little else. */
+  private final Queue<Integer> scannedBuckets = new ArrayDeque<>();
+
+  private final long[] dirtyBytesByBucket = new long[BucketRange.BUCKET_COUNT];
+  private IntPredicate isBucketLoaded = _ -> true;
+  private @Nullable EvictionSweep sweep;
+  private Pressure pressure = Pressure.NONE;
+  private int nextBucket;
+  private long usedBytes;
+  private long dirtyBytes;
+  private long passFreedBytes;
+  private long passStepCount;
+  private long nextPassNanos;
+  private long passStartBytes;
+  private long stallNanos;
+  private boolean isFullPass;
+  private boolean isMeasuring;
+  private boolean isSweepOutOfTurn;
+
+  /** Whether the last pass found that not even a checkpoint would end an excess over the limit. */
+  private boolean isStuck;
+
+  private boolean isStopped;
+  private boolean isCorrupt;
+
+  Evictor(
+      FileLoader.Services services,
+      Environment environment,
+      EvictionSettings settings,
+      BucketRange buckets,
+      CheckpointCatalog catalog,
+      CheckpointedState state,
+      Listener listener) {
+    this.environment = environment;
+    this.settings = settings;
+    this.buckets = buckets;
+    this.catalog = catalog;
+    this.state = state;
+    this.partitions = state.coldPartitions();
+    this.listener = listener;
+    this.loader =
+        new ColdLoader(
+            services.metrics(),
+            services.settings(),
+            catalog,
+            services.fetcher(),
+            state,
+            new LoadListener());
+    this.references = new ReferenceBits(buckets, settings.cacheBytes());
+    this.stepTimer = new OnDemandTimer(environment, this::runStep);
+    this.evictionCounter = getEvictionCounter(services.metrics());
+    this.nextPassNanos = environment.getNanoTime();
+  }
+
+  static Metrics.Counter getEvictionCounter(Metrics metrics) {
+    return metrics.getCounter("reader_evictions", "Partitions removed from memory");
+  }
+
+  /** Delays the eviction of a partition. */
+  void recordRead(long partitionHash) {
+    references.setBit(partitionHash);
+  }
+
+  /** Returns false if the deferred writes wait for a checkpoint, and not only for their lookups. */
+  private boolean hasRoomForWrites() {
+    return getUsedShare() <= MAX_DIRTY_SHARE;
+  }
+
+  /**
+   * Returns whether an excess over the limit will end soon, without any delete.
+   *
+   * @param canSlowDown whether the reader reports {@link #computeSlowdownPercent}
+   */
+  boolean canFreeMemory(boolean canSlowDown) {
+    return !isStuck
+        && (hasRoomForWrites()
+            || (canSlowDown && environment.getNanoTime() - stallNanos < MAX_STALL_NANOS));
+  }
+
+  /** Returns false while eviction has to make room for further loads. */
+  boolean hasRoom() {
+    return usedBytes <= settings.limitBytes() || dueBuckets.isEmpty();
+  }
+
+  /** Returns whether the next checkpoint is due, {@code logBytes} after the last one's start. */
+  boolean needsCheckpoint(long logBytes) {
+    return isUrgent()
+        || (pressure == Pressure.HIGH
+            && Math.min(dirtyBytes, logBytes) >= MIN_CHECKPOINT_SHARE * settings.limitBytes());
+  }
+
+  /** Returns whether commits wait for a checkpoint. */
+  boolean isUrgent() {
+    return (usedBytes > settings.limitBytes() && !isStuck && dirtyBytes > 0)
+        || (!hasRoomForWrites() && partitions.getDeferredBytes() > 0);
+  }
+
+  /** Returns the share of the commits that gateways should refuse, from 0 to 100. */
+  int computeSlowdownPercent() {
+    double excess = (getUsedShare() - 1) / (MAX_DIRTY_SHARE - 1);
+    return canFreeMemory(/* canSlowDown= */ true) && isUrgent()
+        ? (int) (100 * Math.clamp(excess, 0, 1))
+        : 0;
+  }
+
+  long getMaxSliceBytes() {
+    return settings.getMaxSliceBytes();
+  }
+
+  ColdLoader getLoader() {
+    return loader;
+  }
+
+  /** Restricts eviction to the buckets that a restore has loaded into {@code store}. */
+  void followRestore(PartialStore store, long restoredOffset) {
+    isBucketLoaded = store::isBucketLoaded;
+    store.setBucketListener(bucket -> handleRestoredBucket(bucket, restoredOffset));
+  }
+
+  void finishRestore() {
+    isBucketLoaded = _ -> true;
+  }
+
+  void pinBuckets(BucketRange range) {
+    pinnedRanges.add(range);
+  }
+
+  void unpinBuckets(BucketRange range) {
+    pinnedRanges.remove(range);
+    addScannedBuckets(range);
+  }
+
+  /** The catalog must already contain the manifest at {@code offset}. */
+  void handleManifest(BucketRange range, long offset) {
+    loader.handleManifest(range, offset);
+    addDueBuckets(range);
+  }
+
+  /**
+   * Follows a restore's load of {@code bucket}, and precedes the writes that waited for it. If they
+   * would not fit, it evicts their partitions, so that they stay deferred.
+   *
+   * @param restoredOffset that of the highest manifest whose files are loaded
+   */
+  private void handleRestoredBucket(int bucket, long restoredOffset) {
+    addScannedBuckets(new BucketRange(bucket, bucket + 1));
+    if (!hasRoomForWrites()
+        && state.store().getBucketRecordCount(bucket) > 0
+        && catalog.getCheckpoint(bucket).offset() <= restoredOffset
+        && loader.prepareEviction(bucket)) {
+      PartitionsInUse inUse = collectPartitionsInUse();
+      var _ = evictPartitions(partitions.openSweep(bucket), inUse, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Must be called in every flush. */
+  void continueLoading() {
+    if (partitions.getPartitionCount() > 0) {
+      loader.loadDeferredWrites();
+    }
+  }
+
+  /** Must be called regularly, with the log time once it is known. */
+  void checkMemory(long logTimeMillis) {
+    requestMeasurement();
+    if (partitions.getPartitionCount() > 0 && hasRoomForWrites()) {
+      loader.loadDuePartitions(logTimeMillis + getLeadMillis());
+    }
+    if (dueBuckets.isEmpty() && pressure != Pressure.NONE) {
+      startFullPassIfDue();
+    }
+    armStep();
+  }
+
+  /** No call of the listener, and no use of the store, follows. */
+  void stopEvicting() {
+    isStopped = true;
+    loader.stopLoading();
+  }
+
+  private double getUsedShare() {
+    return usedBytes / (double) settings.limitBytes();
+  }
+
+  private long getLeadMillis() {
+    return NANOSECONDS.toMillis(settings.expiryLeadNanos());
+  }
+
+  /** Does not wait for the store, so that the event loop and the worker keep overlapping. */
+  private void requestMeasurement() {
+    if (!isMeasuring) {
+      isMeasuring = true;
+      partitions.submitMeasurement(sizeBytes -> {
+        isMeasuring = false;
+        if (!isStopped) {
+          setUsedBytes(sizeBytes);
+        }
+        armStep();
+      });
+    }
+  }
+
+  private void measureMemory() {
+    setUsedBytes(partitions.measureUsedBytes());
+  }
+
+  private void setUsedBytes(long sizeBytes) {
+    usedBytes = sizeBytes;
+    isStuck &= usedBytes > settings.limitBytes();
+    stallNanos = partitions.isStalled() ? stallNanos : environment.getNanoTime();
+    partitions.setStalled(!hasRoomForWrites());
+    Pressure previous = pressure;
+    for (Pressure level : Pressure.values()) {
+      pressure = usedBytes >= level.minShare * settings.cacheBytes() ? level : pressure;
+    }
+    if (pressure.minShare > previous.minShare) {
+      startFullPass();
+    }
+  }
+
+  private void addDueBuckets(BucketRange range) {
+    if (range.overlaps(buckets) && !isStopped) {
+      dueBuckets.set(Math.max(range.from(), buckets.from()), Math.min(range.to(), buckets.to()));
+      requestMeasurement();
+    }
+  }
+
+  private void armStep() {
+    if (pressure != Pressure.NONE && !dueBuckets.isEmpty()) {
+      stepTimer.arm(pressure == Pressure.LOW ? Timing.STEP_DELAY_NANOS : 0);
+    }
+  }
+
+  private void runStep() {
+    if (isStopped) {
+      return;
+    }
+    if (isCorrupt) {
+      listener.handleCorruptRecords();
+      return;
+    }
+    PartitionsInUse inUse = collectPartitionsInUse();
+    measureMemory();
+    passStepCount++;
+    int remainingCount = VISITS_PER_STEP;
+    while (remainingCount > 0 && pressure != Pressure.NONE && !dueBuckets.isEmpty() && !isCorrupt) {
+      remainingCount -= advanceHand(inUse, remainingCount);
+    }
+    armStep();
+  }
+
+  /** A read that has run, but whose result is undelivered, may still need a further page. */
+  private PartitionsInUse collectPartitionsInUse() {
+    state.store().flushWrites();
+    state.store().deliverResults();
+    var inUse = new PartitionsInUse();
+    pinnedRanges.forEach(inUse::addBuckets);
+    listener.addPartitionsInUse(inUse);
+    return inUse;
+  }
+
+  /** Returns the number of records that it has examined. */
+  private int advanceHand(PartitionsInUse inUse, int maxVisitCount) {
+    if (sweep == null) {
+      isSweepOutOfTurn = hasManyScannedBuckets();
+      int bucket = isSweepOutOfTurn ? scannedBuckets.remove() : dueBuckets.nextSetBit(nextBucket);
+      if (bucket < 0) {
+        finishPass();
+        return 0;
+      }
+      sweep = partitions.openSweep(bucket);
+    }
+    EvictionSweep current = sweep;
+    int bucket = current.getBucket();
+    int visitCount = 0;
+    if (state.store().getBucketRecordCount(bucket) == 0) {
+      setDirtyBytes(bucket, 0);
+    } else if (isBucketLoaded.test(bucket)
+        && catalog.getCheckpoint(bucket).offset() <= listener.getKnownOffset()
+        && !inUse.containsBucket(bucket)
+        && loader.prepareEviction(bucket)) {
+      visitCount = evictPartitions(current, inUse, maxVisitCount);
+      if (!current.isFinished()) {
+        return visitCount;
+      }
+      setDirtyBytes(bucket, current.getDirtyBytes());
+    }
+    sweep = null;
+    if (!isSweepOutOfTurn) {
+      references.clearBucket(bucket);
+      nextBucket = bucket + 1;
+      dueBuckets.clear(bucket);
+      unvisitedBuckets.clear(bucket);
+      if (dueBuckets.isEmpty()) {
+        finishPass();
+      }
+    }
+    return visitCount;
+  }
+
+  /** The newest ones stay, because their scan has yet to read them. */
+  private boolean hasManyScannedBuckets() {
+    double bucketBytes = state.store().getDataBytes() / (double) buckets.getBucketCount();
+    return scannedBuckets.size() * bucketBytes > SCANNED_SHARE * settings.limitBytes();
+  }
+
+  private void addScannedBuckets(BucketRange range) {
+    for (int bucket = range.from(); bucket < range.to(); bucket++) {
+      scannedBuckets.add(bucket);
+    }
+    while (scannedBuckets.size() > buckets.getBucketCount()) {
+      scannedBuckets.remove();
+    }
+    addDueBuckets(range);
+  }
+
+  private void setDirtyBytes(int bucket, long sizeBytes) {
+    dirtyBytes += sizeBytes - dirtyBytesByBucket[bucket];
+    dirtyBytesByBucket[bucket] = sizeBytes;
+  }
+
+  private int evictPartitions(EvictionSweep current, PartitionsInUse inUse, int maxVisitCount) {
+    Checkpoint checkpoint = catalog.getCheckpoint(current.getBucket());
+    LongPredicate isInUse =
+        pressure == Pressure.LOW
+            ? hash -> inUse.containsPartition(hash) || references.hasBit(hash)
+            : inUse::containsPartition;
+    var rule =
+        new EvictionRule(
+            checkpoint.hasChunks() ? 0 : Position.getSnapshotAt(checkpoint.getStartOffset()),
+            /* mayRaiseHorizon= */ pressure == Pressure.HIGH,
+            /* minLifetimeMillis= */ 2 * getLeadMillis(),
+            settings.maxPartitionBytes(),
+            isInUse);
+    long startBytes = usedBytes;
+    long startCount = partitions.getPartitionCount();
+    try {
+      int visitCount = current.evictPartitions(rule, maxVisitCount);
+      evictionCounter.add(partitions.getPartitionCount() - startCount);
+      measureMemory();
+      passFreedBytes += startBytes - usedBytes;
+      return visitCount;
+    } catch (CorruptRecordException _) {
+      isCorrupt = true;
+      stepTimer.arm(0);
+      return maxVisitCount;
+    }
+  }
+
+  private void finishPass() {
+    nextBucket = 0;
+    if (isFullPass && unvisitedBuckets.isEmpty()) {
+      // What was written behind the hand is dirty too, although it has not been counted.
+      long keptBytes = Math.min(usedBytes, passStartBytes - passFreedBytes);
+      isStuck = keptBytes - dirtyBytes - partitions.getDeferredBytes() > settings.limitBytes();
+      boolean isUseful = passFreedBytes > MIN_PASS_SHARE * settings.limitBytes();
+      nextPassNanos =
+          environment.getNanoTime() + (isUseful ? 0 : (1 + passStepCount) * PAUSE_NANOS_PER_STEP);
+      isFullPass = false;
+    }
+    startFullPassIfDue();
+  }
+
+  /** Time alone makes partitions evictable, because it raises the horizon. */
+  private void startFullPassIfDue() {
+    if (!isFullPass && environment.getNanoTime() - nextPassNanos >= 0) {
+      startFullPass();
+    }
+  }
+
+  private void startFullPass() {
+    dueBuckets.set(buckets.from(), buckets.to());
+    unvisitedBuckets.set(buckets.from(), buckets.to());
+    isFullPass = true;
+    passStartBytes = usedBytes;
+    passFreedBytes = 0;
+    passStepCount = 0;
+  }
+
+  private final class LoadListener implements ColdLoader.Listener {
+    @Override
+    public boolean hasRoom() {
+      return Evictor.this.hasRoom();
+    }
+
+    @Override
+    public void handleLookupEnd(int bucket) {
+      addDueBuckets(new BucketRange(bucket, bucket + 1));
+    }
+
+    @Override
+    public void handleScanEnd(BucketRange range) {
+      addScannedBuckets(range);
+    }
+
+    @Override
+    public void handleLostBase() {
+      listener.handleLostBase();
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.sealstore.transaction.store;
+
+import java.util.function.LongPredicate;
+
+/**
+ * Which partitions of a bucket may be evicted. Those of the system tables never are.
+ *
+ * @param cleanSnapshot the files hold every partition that has had no write after it
+ * @param mayRaiseHorizon whether to discard the snapshots that need a partition's old versions
+ * @param minLifetimeMillis a partition stays if one of its records expires within this time
+ * @param maxPartitionBytes a larger partition stays, because it is removed and loaded whole
+ * @param isInUse tells the hashes of the partitions that stay in any case
+ */
+public record EvictionRule(
+    long cleanSnapshot,
+    boolean mayRaiseHorizon,
+    long minLifetimeMillis,
+    long maxPartitionBytes,
+    LongPredicate isInUse) {}

@@ -1,0 +1,204 @@
+package io.sealstore.transaction.store;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.LogTime;
+import io.sealstore.protocol.transaction.Validity;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.LongHashSet;
+
+/** One pass over the partitions of a bucket, in steps, that evicts those which a rule allows. */
+public final class EvictionSweep {
+  /** A block of the partition index, with its key. */
+  private record Head(long block, KeySlice key) {}
+
+  private static final int HEAD_BATCH_SIZE = 16;
+
+  /** A record's slot in a hash table and its entry in a tree, on average. */
+  private static final int INDEX_BYTES_PER_RECORD = 24;
+
+  /** Below every delete, so that a traversal omits no tombstone. */
+  private static final long NO_SNAPSHOT = -1;
+
+  private final RecordStore store;
+  private final ColdPartitions partitions;
+  private final int bucket;
+  private final long lastHash;
+  private final LongList blocks = new LongList();
+  private final LongList evictedHashes = new LongList();
+  private final LongHashSet hashesWithDeletes = new LongHashSet();
+  private long nextHash;
+  private boolean isFinished;
+  private long dirtyBytes;
+  private int visitCount;
+
+  // Of the partition that is being examined.
+  private long sizeBytes;
+  private long maxVersion;
+  private long minExpiryMillis;
+  private boolean hasLiveRecord;
+
+  EvictionSweep(RecordStore store, ColdPartitions partitions, int bucket) {
+    this.store = store;
+    this.partitions = partitions;
+    this.bucket = bucket;
+    this.nextHash = BucketRange.getFirstHash(bucket);
+    this.lastHash = BucketRange.getFirstHash(bucket + 1) - 1;
+  }
+
+  public int getBucket() {
+    return bucket;
+  }
+
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  /** Returns the size of the passed partitions that stay only because the files lack a write. */
+  public long getDirtyBytes() {
+    return dirtyBytes;
+  }
+
+  /**
+   * Examines about {@code maxVisitCount} records, and returns how many.
+   *
+   * @throws CorruptRecordException if one has changed in memory
+   */
+  public int evictPartitions(EvictionRule rule, int maxVisitCount) {
+    visitCount = 0;
+    long cleanSnapshot =
+        rule.cleanSnapshot() > 0 && collectDeletes(rule.cleanSnapshot()) ? rule.cleanSnapshot() : 0;
+    try {
+      do {
+        visitBatch(rule, cleanSnapshot, maxVisitCount);
+      } while (!isFinished && visitCount < maxVisitCount);
+    } finally {
+      partitions.addEvictedHashes(bucket, evictedHashes);
+      evictedHashes.size = 0;
+    }
+    return visitCount;
+  }
+
+  /** A delete makes its partition dirty even after its tombstone is freed. */
+  private boolean collectDeletes(long cleanSnapshot) {
+    hashesWithDeletes.clear();
+    DeletedKeys deletedKeys = store.getDeletedKeys();
+    var _ =
+        deletedKeys.visitKeys(
+            bucket,
+            /* fromOffset= */ 0,
+            cleanSnapshot,
+            key -> hashesWithDeletes.add(key.partitionHash));
+    return deletedKeys.isComplete(bucket, cleanSnapshot);
+  }
+
+  private void visitBatch(EvictionRule rule, long cleanSnapshot, int maxVisitCount) {
+    blocks.size = 0;
+    long coveredHash =
+        store.getIndex().getHashIndex().collectBlocks(nextHash, HEAD_BATCH_SIZE, blocks);
+    List<Head> heads = sortRemainingHeads();
+    visitCount += 1 + heads.size();
+    for (int from = 0, to = 0; from < heads.size(); from = to) {
+      long hash = heads.get(from).key().partitionHash;
+      if (from > 0 && visitCount > maxVisitCount) {
+        nextHash = hash;
+        return;
+      }
+      while (to < heads.size() && heads.get(to).key().partitionHash == hash) {
+        to++;
+      }
+      if (!rule.isInUse().test(hash)) {
+        visitPartition(hash, heads.subList(from, to), rule, cleanSnapshot);
+      }
+    }
+    isFinished = Long.compareUnsigned(coveredHash, lastHash) >= 0;
+    nextHash = coveredHash + 1;
+  }
+
+  private List<Head> sortRemainingHeads() {
+    blocks.prefetchBlocks();
+    List<Head> heads = new ArrayList<>(blocks.size);
+    for (int index = 0; index < blocks.size; index++) {
+      KeySlice key = new KeySlice().wrapRecord(blocks.values[index]);
+      RecordChecksums.verifyHeader(blocks.values[index], key);
+      if (Long.compareUnsigned(key.partitionHash, nextHash) >= 0
+          && Long.compareUnsigned(key.partitionHash, lastHash) <= 0) {
+        heads.add(new Head(blocks.values[index], key));
+      }
+    }
+    heads.sort(Comparator.comparing(Head::key, KeySlice::comparePartition));
+    return heads;
+  }
+
+  private void visitPartition(long hash, List<Head> heads, EvictionRule rule, long cleanSnapshot) {
+    sizeBytes = 0;
+    maxVersion = 0;
+    minExpiryMillis = Validity.NEVER;
+    hasLiveRecord = false;
+    LogTime time = store.getLogTime();
+    for (Head head : heads) {
+      if (Key.isInSystemTable(head.key().bytes, 0) || !examineHead(head.block(), rule, time)) {
+        return;
+      }
+    }
+    if (maxVersion > cleanSnapshot || hashesWithDeletes.contains(hash)) {
+      dirtyBytes += sizeBytes;
+    } else if (maxVersion <= store.getHorizon() || rule.mayRaiseHorizon()) {
+      store.discardSnapshotsBelow(maxVersion);
+      // An abandoned load leaves some records of a partition that is still evicted.
+      if (hasLiveRecord && partitions.isResident(hash)) {
+        evictedHashes.add(hash);
+        if (minExpiryMillis != Validity.NEVER) {
+          partitions.addDueTime(hash, minExpiryMillis);
+        }
+      }
+      heads.forEach(
+          head -> store.getIndex().removeHead(head.block(), head.key(), this::evictRecord));
+    }
+  }
+
+  private void evictRecord(KeySlice key, long record) {
+    RecordChecksums.verifyHeader(record, key);
+    visitCount++;
+    if (!Records.isTombstone(record)) {
+      store.getTotals().evictRecord(key, record);
+      store.getExpiries().removeRecord(key, record);
+    }
+  }
+
+  /** Returns false if no checkpoint can make the records of {@code head} evictable. */
+  private boolean examineHead(long head, EvictionRule rule, LogTime time) {
+    if (!RecordIndex.isPartitionHeader(head)) {
+      return examineRecord(head, rule, time);
+    }
+    return store
+        .getIndex()
+        .getOrderedIndex()
+        .visitRecords(
+            RecordIndex.getRoot(head),
+            /* start= */ null,
+            /* isReverse= */ false,
+            NO_SNAPSHOT,
+            record -> examineRecord(record, rule, time));
+  }
+
+  private boolean examineRecord(long record, EvictionRule rule, LogTime time) {
+    visitCount++;
+    sizeBytes += SlabAllocator.roundUpSize(Records.getSizeBytes(record)) + INDEX_BYTES_PER_RECORD;
+    maxVersion = Math.max(maxVersion, Records.getVersion(record));
+    if (!Records.isTombstone(record)) {
+      hasLiveRecord = true;
+      if (Records.hasExpiry(record)) {
+        long expiryMillis = Records.getExpiryMillis(record);
+        if (time.mayHaveExpired(
+            Records.getVersion(record), expiryMillis - rule.minLifetimeMillis())) {
+          return false;
+        }
+        minExpiryMillis = Math.min(minExpiryMillis, expiryMillis);
+      }
+    }
+    return sizeBytes <= rule.maxPartitionBytes();
+  }
+}
