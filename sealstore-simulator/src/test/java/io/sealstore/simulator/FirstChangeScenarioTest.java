@@ -1,5 +1,9 @@
 package io.sealstore.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -125,6 +129,40 @@ class FirstChangeScenarioTest {
     assertThat(cluster.getSequencer().getCounter("filter_reservations")).isZero();
   }
 
+  @Test
+  void findsFirstOfManyChanges() {
+    var hold = startTransaction(OPTIONS.withTimeout(Duration.ofMinutes(1)), value -> value == FREE);
+    writeSeat(rival, HELD);
+    writeSeat(rival, IntStream.range(0, 200).map(_ -> FREE).toArray());
+
+    finishTransaction(hold);
+    assertThat(readValues).containsExactly(FREE, HELD);
+  }
+
+  @Test
+  void wastesNoAttemptOfSlowFunction() {
+    var hold = startTransaction(OPTIONS, value -> value == FREE);
+    writeSeat(rival, HELD, 2);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    finishTransaction(hold);
+    assertThat(readValues).containsExactly(FREE, 2);
+  }
+
+  /** The read takes over a quarter of the timeout, so the transaction starves. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservesForSlowClientOnlyIfItStillWrites(boolean isAlwaysWriting) {
+    MessageRule rule = cluster.holdMessages(ReadReply.class);
+    cluster.getSimulation().schedule(Duration.ofMillis(2600).toNanos(), rule::releaseMessages);
+    var hold = startTransaction(OPTIONS, value -> isAlwaysWriting || value == FREE);
+    writeSeat(rival, HELD, FREE);
+
+    finishTransaction(hold);
+    assertThat(cluster.getSequencer().getCounter("filter_reservations"))
+        .isEqualTo(isAlwaysWriting ? 1 : 0);
+  }
+
   /** Returns once the first attempt has read the seat. */
   private CompletableFuture<TransactionResult<Void>> startTransaction(
       TransactionOptions options, IntPredicate isWriting) {
@@ -147,7 +185,7 @@ class FirstChangeScenarioTest {
                         transaction.put(HOLD, new byte[1]);
                       }
                     }));
-    cluster.waitUntil(() -> readValues.size() > attemptCount, Duration.ofSeconds(1));
+    cluster.waitUntil(() -> readValues.size() > attemptCount, Duration.ofSeconds(5));
     return result;
   }
 

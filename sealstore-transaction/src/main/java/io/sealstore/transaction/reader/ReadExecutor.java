@@ -60,9 +60,6 @@ final class ReadExecutor {
   /** A message, with the search for the start of its range. */
   private static final int REQUEST_STEP_COUNT = 32;
 
-  /** The most versions of one key that the search for its first change visits. */
-  private static final int MAX_CHANGE_COUNT = 64;
-
   private static final int MAX_TABLE_VISIT_COUNT = PAGE_STEP_COUNT / (1 + ROW_STEP_COUNT);
 
   private final Shard shard;
@@ -154,7 +151,7 @@ final class ReadExecutor {
     SnapshotView view = store.openView(changedSince, Validity.NO_PIN);
     long position = snapshot;
     for (Key key : read.keys()) {
-      position = Math.min(position, view.findNextWritePosition(key, MAX_CHANGE_COUNT));
+      position = Math.min(position, view.findNextWritePosition(key));
     }
     return Position.getSnapshotAt(Position.getOffset(Math.max(position, selector.position())));
   }

@@ -76,15 +76,15 @@ public final class SnapshotView {
 
   /**
    * Returns the position of the first write of {@code key} after this view's snapshot, or {@link
-   * Long#MAX_VALUE} if there are none or over {@code maxWriteCount}.
+   * Long#MAX_VALUE}.
    */
-  public long findNextWritePosition(Key key, int maxWriteCount) {
+  public long findNextWritePosition(Key key) {
     store.prepareRead(snapshot);
     KeySlice slice = store.wrapReadKey(key);
     long record = findRecord(slice);
     return record == NULL
         ? Long.MAX_VALUE
-        : undoLog.findFirstWritePosition(record, slice, snapshot, maxWriteCount);
+        : undoLog.findNextWritePosition(record, slice, snapshot);
   }
 
   /** Adds {@link VersionedValue#OMITTED} to {@code values}. */

@@ -81,6 +81,9 @@ final class UndoLog {
   private long sizeBytes;
   private long horizon;
 
+  /** The position of the last write that {@link #findLastWrite} has passed. */
+  private long passedPosition;
+
   /** The part of {@link #sizeBytes} that lies in the records' memory. */
   private long tombstoneBytes;
 
@@ -123,9 +126,9 @@ final class UndoLog {
     return segmentCount > 0 && segments[oldestIndex].lastPosition <= snapshot;
   }
 
-  /** Returns the version that {@code write}, which is above the horizon, has replaced. */
-  long getPredecessor(long write) {
-    return getAddress(Records.getUndoReference(write));
+  /** Returns the version that {@code tombstone}, which is above the horizon, has replaced. */
+  long getPredecessor(long tombstone) {
+    return getAddress(Records.getUndoReference(tombstone));
   }
 
   /**
@@ -141,6 +144,8 @@ final class UndoLog {
           version != record && hasJump(version) && getLong(version + JUMP_POSITION) > snapshot;
       int reference =
           isJumpUseful ? getInt(version + JUMP_REFERENCE) : Records.getUndoReference(version);
+      passedPosition =
+          isJumpUseful ? getLong(version + JUMP_POSITION) : Records.getVersion(version);
       if (reference == Records.NO_UNDO) {
         return NULL;
       }
@@ -153,24 +158,12 @@ final class UndoLog {
 
   /**
    * Returns the position of the first write of {@code record} after {@code snapshot}, or {@link
-   * Long#MAX_VALUE} if there are none or over {@code maxCount}.
+   * Long#MAX_VALUE}.
    */
-  long findFirstWritePosition(long record, KeySlice key, long snapshot, int maxCount) {
-    long position = Long.MAX_VALUE;
-    long version = record;
-    for (int count = 0; count <= maxCount; count++) {
-      RecordChecksums.verifyHeader(version, key);
-      cost.addSteps(1);
-      if (Records.getVersion(version) <= snapshot) {
-        return position;
-      }
-      position = Records.getVersion(version);
-      if (Records.getUndoReference(version) == Records.NO_UNDO) {
-        return position;
-      }
-      version = getPredecessor(version);
-    }
-    return Long.MAX_VALUE;
+  long findNextWritePosition(long record, KeySlice key, long snapshot) {
+    passedPosition = Long.MAX_VALUE;
+    var _ = findLastWrite(record, key, snapshot);
+    return passedPosition;
   }
 
   /**

@@ -30,6 +30,9 @@ final class Attempt {
   private long logId = LogIds.NONE;
   private long firstReadNanos;
 
+  /** When the function got its first value. */
+  private long snapshotNanos;
+
   /** The values of the read keys that are from {@link LastCommit}, until a reader confirms them. */
   private List<VersionedValue> reusedValues = List.of();
 
@@ -88,6 +91,10 @@ final class Attempt {
 
   long getFirstReadNanos() {
     return firstReadNanos;
+  }
+
+  long getSnapshotNanos() {
+    return snapshotNanos;
   }
 
   boolean hasSentRead() {
@@ -281,6 +288,7 @@ final class Attempt {
       firstReadNanos = transaction.getSession().dispatcher.getRecentNanos();
     }
     snapshot = servedSnapshot;
+    snapshotNanos = transaction.getSession().dispatcher.getRecentNanos();
     snapshotTime = time;
     reads.setReservationId(transaction.getSnapshotPolicy().getReservationId());
     logId = transaction.getSession().environment.getLogId();
@@ -324,6 +332,7 @@ final class Attempt {
       snapshotTime = REUSE_TIME;
       logId = session.environment.getLogId();
       firstReadNanos = lastCommit.getAcknowledgeNanos();
+      snapshotNanos = firstReadNanos;
       session.counters.reusedReads.increment();
     }
     reusedValues = AppendLists.appendAll(reusedValues, values);

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
 final class TransactionRunner<T extends @Nullable Object>
     implements TransactionContext, FunctionRun.Listener, Commit.Listener, Validation.Listener {
+  /** A function that takes this fraction of the timeout never runs on values that may be superseded. */
+  private static final int FIRST_CHANGE_TIMEOUT_DIVISOR = 16;
+
   private final Session session;
   private final TransactionOptions options;
   private final long deadlineNanos;
@@ -333,8 +336,17 @@ final class TransactionRunner<T extends @Nullable Object>
    * newest values, a slow one would compete again whenever that write has been undone meanwhile.
    */
   private boolean prefersFirstChange() {
+    long functionNanos = attempt.getFirstReadNanos() + attemptNanos - attempt.getSnapshotNanos();
     return options.maxAttemptCount() == Integer.MAX_VALUE
+        && functionNanos < options.timeout().toNanos() / FIRST_CHANGE_TIMEOUT_DIVISOR
         && !session.firstChangeBackoff.isSkipping();
+  }
+
+  /** Returns whether the conflict has brought the values of a first change that another follows. */
+  private boolean hasSupersededValues() {
+    return hasRequestedFirstChange
+        && conflictReply != null
+        && conflictReply.snapshot() < conflictReply.outcome().position();
   }
 
   private void retryAfterAbort(Outcome outcome, boolean isCommitConflict) {
@@ -355,7 +367,8 @@ final class TransactionRunner<T extends @Nullable Object>
             outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
             Optional.ofNullable(ReadTracker.toCallerKey(conflictKey)));
     Contender contender = getContender();
-    boolean needsTurn = contender.recordConflict(outcome, attemptNanos);
+    // The turn of a slow client delays all others, so it first checks whether it still has to write.
+    boolean needsTurn = contender.recordConflict(outcome, attemptNanos) && !hasSupersededValues();
     if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
       // No write has invalidated this attempt, so its record is sent again.
       contender.awaitTurn(
@@ -483,12 +496,10 @@ final class TransactionRunner<T extends @Nullable Object>
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
     run = new FunctionRun<>(attempt, keyedCall, this, result);
-    isAttemptSuperseded = false;
+    isAttemptSuperseded = hasSupersededValues();
     if (conflictReply != null) {
       attempt.acceptPrefetchedValues(failedAttempt.writes, conflictReply);
-      if (hasRequestedFirstChange) {
-        isAttemptSuperseded = conflictReply.snapshot() < conflictReply.outcome().position();
-      } else {
+      if (!hasRequestedFirstChange) {
         session.firstChangeBackoff.countSkip();
       }
     }
