@@ -1,7 +1,8 @@
 /*
  * Rule 7: a read that runs beside its barrier. A reader answers at any released snapshot, and the
  * gateway returns those values under the barrier's offset if the sequencer's bounds allow it.
- * An entry writes one key or none, may abort, and may bypass the filter. The sequencer can restart
+ * An entry writes one key or none, may abort, and may bypass the filter. Its stamp is late if it may
+ * reach an expiry time, and is unknown to the sequencer after a grant. The sequencer can restart
  * with an empty table. The log model shows that the barrier's offset is fresh.
  */
 #include "promises.pml"
@@ -21,6 +22,9 @@ byte released;
 /* The sequencer's bounds. */
 byte lastKey[SLOT_COUNT], lastWrite[SLOT_COUNT], otherKeysWrite[SLOT_COUNT];
 byte floor;
+
+/* The last entry whose stamp is late or unknown. The code also counts the entries after it. */
+byte lateOffset;
 
 byte snapshot, barrierOffset, bound;
 bool hasReply, hasBarrier;
@@ -44,11 +48,20 @@ inline record_write() {
 inline release_entry() {
   released++;
   select(key : 0 .. NO_KEY);
-  /* Any entry can advance log time. */
+  if
+  :: isLate = true; lateOffset = released
+  :: isLate = true; /* The entry has a grant. */
+#ifndef MUTANT_RULE_7_GRANT_KEEPS_STAMP_BOUND
+     lateOffset = released
+#else
+     skip
+#endif
+  :: skip
+  fi;
   for (index : 0 .. KEY_COUNT - 1) {
     if
     :: VERSION(released, index) = VERSION(released - 1, index)
-    :: isExpiring[VERSION(released - 1, index)] -> VERSION(released, index) = 0
+    :: isLate && isExpiring[VERSION(released - 1, index)] -> VERSION(released, index) = 0
     fi
   }
   if
@@ -73,32 +86,39 @@ inline release_entry() {
      fi
   :: else -> skip
   fi;
-  key = 0; index = 0
+  key = 0; index = 0; isLate = false
 }
 
+/* It stops at the barrier, because a reply at a later snapshot is used as it is. */
 active proctype run_log() {
   byte key, index;
+  bool isLate;
   do
-  :: atomic { released < END -> release_entry() }
+  :: atomic { released < END && !hasBarrier -> release_entry() }
   :: d_step {
+       !hasBarrier;
        for (index : 0 .. SLOT_COUNT - 1) { lastKey[index] = 0; lastWrite[index] = 0; otherKeysWrite[index] = 0 }
-       index = 0;
+       index = 0; lateOffset = 0;
 #ifndef MUTANT_RULE_7_EPOCH_STARTS_WITHOUT_BOUND
        floor = released
 #else
        floor = 0
 #endif
      }
+  :: hasBarrier -> break
   od
 }
 
-/* The read is of the first key, or of both, which may be in two shards. */
+/*
+ * The read is of the first key, or of both, which may be in two shards. A reply before the barrier
+ * has a snapshot that one after it can have too.
+ */
 active proctype run_read() {
   byte index, lastReadKey;
   bool hasExpiringRecord;
   select(lastReadKey : 0 .. KEY_COUNT - 1);
   do
-  :: atomic { !hasReply -> select(snapshot : 0 .. released); hasReply = true }
+  :: atomic { hasBarrier && !hasReply -> select(snapshot : 0 .. released); hasReply = true }
   :: d_step {
        !hasBarrier;
        barrierOffset = released;
@@ -115,8 +135,8 @@ active proctype run_read() {
     hasExpiringRecord = isExpiring[VERSION(snapshot, 0)] || isExpiring[VERSION(snapshot, lastReadKey)];
 #endif
     if
-    :: snapshot < barrierOffset && snapshot >= bound && !hasExpiringRecord ->
-       REACH(WITNESS_EARLY_REPLY_IS_USED, VERSION(snapshot, 0) != 0);
+    :: snapshot < barrierOffset && snapshot >= bound && !(hasExpiringRecord && snapshot < lateOffset) ->
+       REACH(WITNESS_EARLY_REPLY_IS_USED, isExpiring[VERSION(snapshot, 0)]);
        for (index : 0 .. lastReadKey) {
          CHECK(promise2_serializability, VERSION(snapshot, index) == VERSION(barrierOffset, index))
        }

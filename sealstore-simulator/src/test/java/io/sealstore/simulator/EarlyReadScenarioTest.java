@@ -8,6 +8,7 @@ import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
@@ -25,8 +26,12 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fresh read runs beside its barrier, at readers that have stopped replaying (rule 7). */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class EarlyReadScenarioTest {
   private static final Key SEAT = findKey("seat", /* shardIndex= */ 0);
   private static final Key OTHER_SEAT = SEAT.withSortKey(new byte[1]);
@@ -35,13 +40,36 @@ class EarlyReadScenarioTest {
       findKey(index -> Key.of("stock", "p" + index).toCounterKey(), /* shardIndex= */ 0)
           .toCounterName();
 
-  @AutoClose
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(
-          1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
+  @AutoClose private final SimulatedCluster cluster;
+  private final AsyncSealstoreClient writer;
+  private final AsyncSealstoreClient reader;
+  private final boolean isStaged;
 
-  private final AsyncSealstoreClient writer = cluster.connectClient().getApi();
-  private final AsyncSealstoreClient reader = cluster.connectClient().getApi();
+  EarlyReadScenarioTest(boolean isStaged) {
+    this.isStaged = isStaged;
+    StagingSettings staging =
+        isStaged ? StagingSettings.ofInterval(Duration.ofMillis(1).toNanos()) : StagingSettings.OFF;
+    this.cluster =
+        SimulatedCluster.startCluster(
+            1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT.withStaging(staging)));
+    this.writer = cluster.connectClient().getApi();
+    this.reader = cluster.connectClient().getApi();
+  }
+
+  /** The sequencer does not know the stamp of an entry with a grant. */
+  @Test
+  void answersReadOfRecordThatNoKnownStampHasExpired() {
+    commitWrites(writes -> writes.put(SEAT, new byte[] {1}, Duration.ofSeconds(10)));
+    MessageRule entries = stopReplay();
+    commitWrites(writes -> writes.put(TICKET, new byte[] {2}));
+
+    var read = reader.runReadOnly(view -> view.get(SEAT));
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(read.isDone()).isEqualTo(isStaged);
+    entries.releaseMessages();
+    assertThat(cluster.waitForResult(read).value()).contains(new byte[] {1});
+  }
 
   @Test
   void answersReadOfUnwrittenKeyAtBarrierSnapshot() {

@@ -1,9 +1,5 @@
 package io.sealstore.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -12,6 +8,7 @@ import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -19,8 +16,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several writes of a seat precede the commit of a slow attempt that has read it. */
 class FirstChangeScenarioTest {

@@ -66,7 +66,7 @@ class UndecodableEntryScenarioTest {
         .getOperator()
         .sendRequest(
             cluster.getSequencer().getId(),
-            _ -> new BindRequest(batch, 0, 1, /* mayUseReserve= */ false));
+            _ -> new BindRequest(batch, 0, 1, /* mayUseReserve= */ false, /* stampMillis= */ 0));
     cluster.runFor(Duration.ofMillis(20));
 
     assertRefusedAsMalformed();

@@ -20,6 +20,14 @@ public interface Append {
   byte[] createEntry();
 
   /**
+   * Returns the time to which the last result of {@link #createEntry} can advance log time, or 0 if
+   * that is unknown.
+   */
+  default long getStampMillis() {
+    return 0;
+  }
+
+  /**
    * Receives the sequencer's answer, unless the append is completed first. If {@code offset} is
    * {@link Grant#NO_OFFSET}, the filter has refused everything and the append has ended.
    */

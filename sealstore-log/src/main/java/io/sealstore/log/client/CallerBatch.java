@@ -99,10 +99,10 @@ final class CallerBatch {
    *
    * @param unwrittenCounts the sequencer's answer to {@link #getKeyHashes}, or null if unknown
    */
-  void reportBarrier(long offset, byte @Nullable [] unwrittenCounts) {
+  void reportBarrier(long offset, byte @Nullable [] unwrittenCounts, long maxStampMillis) {
     for (int index = firstIndex; index < callers.size(); index++) {
       int unwrittenCount = unwrittenCounts == null ? 0 : findMinCount(unwrittenCounts, index);
-      getCaller(index).handleBarrier(offset, offset - unwrittenCount);
+      getCaller(index).handleBarrier(offset, offset - unwrittenCount, maxStampMillis);
     }
     callers.clear(); // A timer can still refer to the round.
   }

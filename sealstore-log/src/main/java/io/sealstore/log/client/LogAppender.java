@@ -254,7 +254,12 @@ public final class LogAppender {
     environment.sendToGroup(
         stripe, new Stage(environment.getSelf().incarnation(), requestId, entry));
     var request =
-        new BindRequest(batch, stripeIndex, append.getRecordCount(), append.mayUseReserve());
+        new BindRequest(
+            batch,
+            stripeIndex,
+            append.getRecordCount(),
+            append.mayUseReserve(),
+            append.getStampMillis());
     if (awaitsTransfer) {
       long sendNanos = environment.getNanoTime();
       transfers.awaitTransfer(

@@ -63,8 +63,11 @@ public final class ReadBarrier {
     /** A round has started with the keys. This repeats if that round is abandoned. */
     default void handleKeysSent() {}
 
-    /** No key was written after {@code lastWriteOffset} and through the released {@code offset}. */
-    void handleBarrier(long offset, long lastWriteOffset);
+    /**
+     * No entry after {@code lastWriteOffset} and through the released {@code offset} writes a key,
+     * or has a stamp above {@code maxStampMillis}.
+     */
+    void handleBarrier(long offset, long lastWriteOffset, long maxStampMillis);
 
     void handleTimeout();
   }
@@ -85,7 +88,7 @@ public final class ReadBarrier {
     }
 
     @Override
-    public void handleBarrier(long offset, long lastWriteOffset) {
+    public void handleBarrier(long offset, long lastWriteOffset, long maxStampMillis) {
       callback.accept(offset);
       cancel();
     }
@@ -112,6 +115,7 @@ public final class ReadBarrier {
     int askedReplicaMask;
     long watermark;
     byte[] unwrittenCounts = {};
+    long maxStampMillis;
     boolean hasClockTimer;
     boolean hasClockTimedOut;
 
@@ -371,6 +375,7 @@ public final class ReadBarrier {
       resendTimeout.recordLatency(latencyNanos);
       round.watermark = reply.watermark();
       round.unwrittenCounts = reply.unwrittenCounts();
+      round.maxStampMillis = reply.maxStampMillis();
       finishIfConfirmed(round);
     }
   }
@@ -470,7 +475,9 @@ public final class ReadBarrier {
         Round finished = rounds.removeFirst();
         // The sequencer's answer has the keys of its own round only.
         finished.callers.reportBarrier(
-            round.watermark - 1, finished.equals(round) ? round.unwrittenCounts : null);
+            round.watermark - 1,
+            finished.equals(round) ? round.unwrittenCounts : null,
+            round.maxStampMillis == 0 ? Long.MAX_VALUE : round.maxStampMillis);
       }
     }
   }

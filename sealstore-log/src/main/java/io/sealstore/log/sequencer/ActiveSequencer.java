@@ -64,8 +64,10 @@ final class ActiveSequencer {
     if (window.isFull() || grantee.isSuspended(nowNanos)) {
       return; // The grantee asks again after a timeout.
     }
+    // A grantee stamps its entry after the grant.
     GrantFilter.Decision decision =
-        writeBounds.filterRequest(window.getNextOffset(), request.filterInput());
+        writeBounds.filterRequest(
+            window.getNextOffset(), request.filterInput(), /* stampMillis= */ 0);
     long offset = Grant.NO_OFFSET;
     if (decision.needsOffset()) {
       offset =

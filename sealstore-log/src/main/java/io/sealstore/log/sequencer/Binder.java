@@ -179,7 +179,8 @@ final class Binder {
                 <= Position.MAX_RECORDS_PER_ENTRY)) {
       QueuedRequest queued = queue.remove();
       GrantRequest batch = queued.request().batch();
-      GrantFilter.Decision decision = filter.filterRequest(offset, batch.filterInput());
+      GrantFilter.Decision decision =
+          filter.filterRequest(offset, batch.filterInput(), queued.request().stampMillis());
       if (decision.needsOffset()) {
         checkInvariant(
             queued.request().stripeIndex() == getStripeIndex(offset),

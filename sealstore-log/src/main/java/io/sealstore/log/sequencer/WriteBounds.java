@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the last released write of each key from above (rule 7). It learns the writes from the
  * filter that it wraps, and counts them only from their release, because a later write need not
- * repeat a read.
+ * repeat a read. It also bounds log time, which ends records without a write.
  */
 final class WriteBounds {
   /**
@@ -37,6 +37,12 @@ final class WriteBounds {
 
   private long releasedOffset;
 
+  /** Of all requests of this epoch that have an offset. */
+  private long maxStampMillis;
+
+  /** The last offset, released or not, whose stamp is unknown. */
+  private long unstampedOffset;
+
   WriteBounds(GrantFilter filter, long startOffset) {
     this.filter = filter;
     this.releasedOffset = startOffset - 1;
@@ -46,11 +52,13 @@ final class WriteBounds {
   /**
    * Every request that gets an offset must pass here. An empty {@code input} bypasses the filter.
    */
-  Decision filterRequest(long offset, byte[] input) {
+  Decision filterRequest(long offset, byte[] input, long stampMillis) {
     Decision decision =
         input.length == 0 ? Decision.UNFILTERED : filter.filterRequest(offset, input);
     if (decision.needsOffset()) {
       unreleasedWrites.add(new UnreleasedWrites(offset, decision.writeHashes()));
+      maxStampMillis = Math.max(maxStampMillis, stampMillis);
+      unstampedOffset = stampMillis == 0 ? offset : unstampedOffset;
     }
     return decision;
   }
@@ -76,7 +84,13 @@ final class WriteBounds {
       long lastWriteOffset = Math.max(unknownOffset, getBound(keyHashes[index]));
       unwrittenCounts[index] = (byte) Math.min(releasedOffset - lastWriteOffset, Byte.MAX_VALUE);
     }
-    return new Watermark(request.requestId(), releasedOffset + 1, unwrittenCounts);
+    boolean areStampsKnown =
+        unstampedOffset == 0 || releasedOffset - unstampedOffset >= Byte.MAX_VALUE;
+    return new Watermark(
+        request.requestId(),
+        releasedOffset + 1,
+        unwrittenCounts,
+        areStampsKnown ? maxStampMillis : 0);
   }
 
   private void recordWrite(long keyHash, long offset) {

@@ -152,7 +152,9 @@ class BarrierTimeTest {
         .environment()
         .addMessageHandler(
             WatermarkRequest.class,
-            (sender, request) -> sender.send(new Watermark(request.requestId(), 1, new byte[0])));
+            (sender, request) ->
+                sender.send(
+                    new Watermark(request.requestId(), 1, new byte[0], /* maxStampMillis= */ 0)));
     List.of("s1", "s2", "s3", "s4").forEach(this::startNode);
     network.setFilter((senderId, _, _) -> !silentIds.contains(senderId));
     var layout =

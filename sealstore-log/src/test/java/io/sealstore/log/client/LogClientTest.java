@@ -204,7 +204,9 @@ class LogClientTest {
       network.advanceTime(15);
       List<WatermarkRequest> requests = sequencer.takeMessages(WatermarkRequest.class);
       requestCounts.add(requests.size());
-      sequencer.sendMessage(client, new Watermark(requests.getLast().requestId(), 8, new byte[0]));
+      sequencer.sendMessage(
+          client,
+          new Watermark(requests.getLast().requestId(), 8, new byte[0], /* maxStampMillis= */ 0));
     }
 
     assertThat(events).hasSize(50);
@@ -218,7 +220,8 @@ class LogClientTest {
     startRound(barrier);
     confirmLastRequest();
     long requestId = sequencer.takeMessages(WatermarkRequest.class).getLast().requestId();
-    sequencer.sendMessage(client, new Watermark(requestId, 8, new byte[0]));
+    sequencer.sendMessage(
+        client, new Watermark(requestId, 8, new byte[0], /* maxStampMillis= */ 0));
     network.advanceTime(20);
     assertThat(thirdReplica.takeMessages(ConfirmRequest.class)).hasSize(1);
 
@@ -240,7 +243,8 @@ class LogClientTest {
     long requestId = sequencer.takeMessages(WatermarkRequest.class).getLast().requestId();
     barrier.requestBarrier(offset -> events.add("second " + offset), () -> events.add("timeout"));
 
-    sequencer.sendMessage(client, new Watermark(requestId, 8, new byte[0]));
+    sequencer.sendMessage(
+        client, new Watermark(requestId, 8, new byte[0], /* maxStampMillis= */ 0));
     for (Member member : List.of(createMember("s1"), createMember("s1"), new Member("s2", 2))) {
       replica.sendMessage(client, new Confirm(requestId, member, 0));
     }

@@ -47,6 +47,9 @@ class BindQueuesTest {
   private static QueuedRequest createRequest(int stripeIndex, int recordCount) {
     var batch = new GrantRequest(1, 1, 1, 0, new byte[0]);
     return new QueuedRequest(
-        null, new StagingGateway(), new BindRequest(batch, stripeIndex, recordCount, false), 0);
+        null,
+        new StagingGateway(),
+        new BindRequest(batch, stripeIndex, recordCount, false, /* stampMillis= */ 0),
+        0);
   }
 }

@@ -162,9 +162,11 @@ class SequencerTest {
   @Test
   void answersBarrierWithNextRoundOnlyIfItsGatewayHasBatchInThatRound() {
     var batch = new GrantRequest(1, 1, 1, 0, new byte[0]);
-    replica.sendMessage(sequencer, new BindRequest(batch, 0, 10, false));
+    replica.sendMessage(sequencer, new BindRequest(batch, 0, 10, false, /* stampMillis= */ 0));
     Peer peer = gateway.context.environment().getPeer("sequencer");
-    peer.send(new BindRequest(new GrantRequest(1, 2, 2, 0, new byte[0]), 0, 10, false));
+    peer.send(
+        new BindRequest(
+            new GrantRequest(1, 2, 2, 0, new byte[0]), 0, 10, false, /* stampMillis= */ 0));
     peer.send(new WatermarkRequest(1, 3, new long[0]));
     replica
         .context
@@ -219,7 +221,8 @@ class SequencerTest {
   void dropsBindRequestForUnknownStripe() {
     for (int stripeIndex : List.of(-1, 1)) {
       var batch = new GrantRequest(1, 1, stripeIndex, 0, new byte[0]);
-      gateway.sendMessage(sequencer, new BindRequest(batch, stripeIndex, 1, false));
+      gateway.sendMessage(
+          sequencer, new BindRequest(batch, stripeIndex, 1, false, /* stampMillis= */ 0));
     }
     requestBinds(/* recordCount= */ 1, 2);
 
@@ -234,7 +237,7 @@ class SequencerTest {
           .context
           .environment()
           .getPeer("sequencer")
-          .send(new BindRequest(batch, 0, recordCount, false));
+          .send(new BindRequest(batch, 0, recordCount, false, /* stampMillis= */ 0));
     }
     network.advanceTime(3);
   }

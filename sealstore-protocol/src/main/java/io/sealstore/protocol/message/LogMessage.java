@@ -1,5 +1,6 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.TagRange;
@@ -79,9 +80,16 @@ public sealed interface LogMessage extends Message {
    * @param watermark the lowest unreleased offset
    * @param unwrittenCounts for each key, a number of offsets just below the watermark that do not
    *     write it
+   * @param maxStampMillis the highest stamp of any entry that {@code unwrittenCounts} can cover, or
+   *     0 if that is unknown
    */
   @WireId(79)
-  record Watermark(long requestId, long watermark, byte[] unwrittenCounts) implements LogMessage {}
+  record Watermark(
+      long requestId,
+      long watermark,
+      byte[] unwrittenCounts,
+      @Since(value = 5, isIgnorable = true) long maxStampMillis)
+      implements LogMessage {}
 
   /** A stripe's half of a read barrier. Only a named, unsealed replica answers. */
   @WireId(80)
@@ -173,9 +181,16 @@ public sealed interface LogMessage extends Message {
   /**
    * Asks for an offset of the stripe at which {@code batch} is staged. The reply is {@link Bound},
    * or a {@link Grant}. It can take effect without a reply, so it is never sent twice.
+   *
+   * @param stampMillis the time to which the staged entry can advance log time, or 0 if unknown
    */
   @WireId(96)
-  record BindRequest(GrantRequest batch, int stripeIndex, int recordCount, boolean mayUseReserve)
+  record BindRequest(
+      GrantRequest batch,
+      int stripeIndex,
+      int recordCount,
+      boolean mayUseReserve,
+      @Since(value = 5, isIgnorable = true) long stampMillis)
       implements LogMessage {
     public long getEpoch() {
       return batch.epoch();

@@ -82,9 +82,7 @@ public final class SnapshotView {
     store.prepareRead(snapshot);
     KeySlice slice = store.wrapReadKey(key);
     long record = findRecord(slice);
-    return record == NULL
-        ? Long.MAX_VALUE
-        : undoLog.findNextWritePosition(record, slice, snapshot);
+    return record == NULL ? Long.MAX_VALUE : undoLog.findNextWritePosition(record, slice, snapshot);
   }
 
   /** Adds {@link VersionedValue#OMITTED} to {@code values}. */

@@ -105,7 +105,11 @@ class GatewayTest {
         (sender, request) -> {
           if (answersBarriers) {
             sender.send(
-                new Watermark(request.requestId(), OFFSET, new byte[request.keyHashes().length]));
+                new Watermark(
+                    request.requestId(),
+                    OFFSET,
+                    new byte[request.keyHashes().length],
+                    /* maxStampMillis= */ 0));
           }
         });
     log.addMessageHandler(GrantRequest.class, (_, request) -> grantRequests.add(request));

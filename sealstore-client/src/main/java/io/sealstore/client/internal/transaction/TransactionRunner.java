@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
 final class TransactionRunner<T extends @Nullable Object>
     implements TransactionContext, FunctionRun.Listener, Commit.Listener, Validation.Listener {
-  /** A function that takes this fraction of the timeout never runs on values that may be superseded. */
+  /**
+   * A function that takes this fraction of the timeout never runs on values that may be superseded.
+   */
   private static final int FIRST_CHANGE_TIMEOUT_DIVISOR = 16;
 
   private final Session session;
@@ -367,7 +369,8 @@ final class TransactionRunner<T extends @Nullable Object>
             outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
             Optional.ofNullable(ReadTracker.toCallerKey(conflictKey)));
     Contender contender = getContender();
-    // The turn of a slow client delays all others, so it first checks whether it still has to write.
+    // The turn of a slow client delays all others, so it first checks whether it still has to
+    // write.
     boolean needsTurn = contender.recordConflict(outcome, attemptNanos) && !hasSupersededValues();
     if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
       // No write has invalidated this attempt, so its record is sent again.

@@ -35,6 +35,7 @@ final class CommitBatch implements Append {
   private final int sizeBytes;
   private final @Nullable PartReference parts;
   private RequestStage stage = RequestStage.SEQUENCER;
+  private long stampMillis;
 
   /** A split commit must be the only one of {@code commits}. */
   CommitBatch(CommitBatcher batcher, Environment environment, List<PendingCommit> commits) {
@@ -74,6 +75,7 @@ final class CommitBatch implements Append {
   @Override
   public byte[] createEntry() {
     BatchStamp stamp = batcher.createStamp();
+    stampMillis = stamp.barrierTime().passedMillis();
     List<TransactionRecord> records = new ArrayList<>(commits.size());
     for (PendingCommit commit : commits) {
       commit.expiryBaseMillis = stamp.expiryBaseMillis();
@@ -82,6 +84,11 @@ final class CommitBatch implements Append {
     return parts == null
         ? BatchEntry.encodeEntry(incarnation, id, stamp, records)
         : BatchEntry.encodeSplitBatch(incarnation, id, stamp, records.getFirst(), parts);
+  }
+
+  @Override
+  public long getStampMillis() {
+    return stampMillis;
   }
 
   @Override

@@ -37,6 +37,7 @@ final class KeyRead extends ShardedRead<Key> {
   private @Nullable ClientMessage earlyReply;
   private long barrierOffset = NO_OFFSET;
   private long lastWriteOffset;
+  private long maxStampMillis;
 
   KeyRead(
       ReadContext context,
@@ -61,14 +62,15 @@ final class KeyRead extends ShardedRead<Key> {
   }
 
   @Override
-  public void handleBarrier(long offset, long lastWriteOffset) {
+  public void handleBarrier(long offset, long lastWriteOffset, long maxStampMillis) {
     if (!hasEarlyRead) {
-      super.handleBarrier(offset, lastWriteOffset);
+      super.handleBarrier(offset, lastWriteOffset, maxStampMillis);
       return;
     }
     acceptBarrier(offset);
     this.barrierOffset = offset;
     this.lastWriteOffset = lastWriteOffset;
+    this.maxStampMillis = maxStampMillis;
     if (earlyReply != null) {
       checkEarlyReply(earlyReply);
     }
@@ -127,10 +129,16 @@ final class KeyRead extends ShardedRead<Key> {
     }
   }
 
-  /** A record can expire or be purged without a write that the sequencer sees. */
+  /**
+   * A record can expire or be purged without a write that the sequencer sees. One that only a pin
+   * keeps ends with the pin.
+   */
   private boolean isCurrent(ReadReply read) {
-    boolean dependsOnTime =
-        read.time().earliestExpiryMillis() != Validity.NEVER || read.time().hasUnpurgedRecord();
+    ReadTime time = read.time();
+    boolean mayHaveExpired =
+        time.earliestExpiryMillis() != Validity.NEVER
+            && time.earliestExpiryMillis() <= Math.max(time.logTimeMillis(), maxStampMillis);
+    boolean dependsOnTime = mayHaveExpired || time.hasUnpurgedRecord();
     return read.snapshot()
         >= Position.getSnapshotAt(dependsOnTime ? barrierOffset : lastWriteOffset);
   }

@@ -14,6 +14,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.FilterFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,6 +175,7 @@ public final class LogTicker {
     private final long batchId = environment.createRequestId();
     private final long passedMillis = clock.getPassedMillis();
     private final long roundStartNanos;
+    private long stampMillis;
 
     Tick(long roundStartNanos) {
       this.roundStartNanos = roundStartNanos;
@@ -196,8 +198,14 @@ public final class LogTicker {
 
     @Override
     public byte[] createEntry() {
-      return BatchEntry.encodeEntry(
-          environment.getSelf().incarnation(), batchId, clock.createStamp(), List.of());
+      BatchStamp stamp = clock.createStamp();
+      stampMillis = stamp.barrierTime().passedMillis();
+      return BatchEntry.encodeEntry(environment.getSelf().incarnation(), batchId, stamp, List.of());
+    }
+
+    @Override
+    public long getStampMillis() {
+      return stampMillis;
     }
 
     @Override

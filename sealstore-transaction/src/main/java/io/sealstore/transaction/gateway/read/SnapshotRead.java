@@ -69,7 +69,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
   }
 
   @Override
-  public void handleBarrier(long offset, long lastWriteOffset) {
+  public void handleBarrier(long offset, long lastWriteOffset, long maxStampMillis) {
     acceptBarrier(offset);
     sendFreshRead();
   }
