@@ -41,6 +41,9 @@ The first plan had one mark per checkpoint. Under light load those are days apar
 Feeds may hold half of the capacity, because checkpoints already plan with 45%. The rule that trims at once below 25% of headroom does not apply to feeds: replaced files count against that headroom,
 so one `checkpoint` on disks of the recommended size could have overtaken a feed without a warning. The limit of 128 GiB per stripe bounds a storage node's index, at 12 bytes per entry. That size has not been tested.
 
+The first version took the capacity of the smallest replica, as checkpoints do. An independent test filled one disk of three for 2 s, and every feed was overtaken for good, at 4% of its limit and while commits continued.
+Feeds now ignore the f smallest replicas. The price is that a replica with less than half the capacity of the others can fill, and then counts as failed.
+
 ## Erasure
 
 `checkpoint` could have overridden the feeds, or waited for them. The first loses changes through a routine command, and the second hangs for a day. It trims as far as they allow, and names them.

@@ -139,6 +139,21 @@ class NamedFeedScenarioTest {
   }
 
   @Test
+  void keepsLogWhileOneReplicaIsFull() {
+    startCluster(/* diskBytes= */ 16 << 20);
+    createFeed(Duration.ofDays(1));
+    commitSales(/* count= */ 100, /* valueBytes= */ 4000);
+    runCheckpoint();
+
+    cluster.getNode("storage-0").getDirectory().fillFileSystem(/* freeBytes= */ 0);
+    commitSales(/* count= */ 100, /* valueBytes= */ 4000);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getNode("storage-0").getHealth().storage().isDiskFull()).isTrue();
+    assertFeedHasSalesFrom(0);
+  }
+
+  @Test
   void refusesInvalidAcknowledgementsAndKeepsPosition() {
     startCluster(Long.MAX_VALUE);
     createFeed(Duration.ofHours(1));

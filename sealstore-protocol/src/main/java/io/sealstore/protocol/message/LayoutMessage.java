@@ -1,5 +1,6 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.ClusterStatus.EpochChange;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
@@ -265,6 +266,8 @@ public sealed interface LayoutMessage extends Message {
    * @param slowdownPercent the highest that a serving reader reports
    * @param fullerStripeIndexes the stripes with clearly less headroom than the others, in ascending
    *     order
+   * @param quorumCapacityBytes as {@code capacityBytes}, without the f smallest replicas of each
+   *     stripe. It is 0 from version 4.
    */
   @WireId(159)
   record DiskBudget(
@@ -273,10 +276,11 @@ public sealed interface LayoutMessage extends Message {
       long checkpointBytes,
       int entryOverheadBytes,
       int slowdownPercent,
-      long[] fullerStripeIndexes)
+      long[] fullerStripeIndexes,
+      @Since(value = 5, isIgnorable = true) long quorumCapacityBytes)
       implements LayoutMessage {
     public static final DiskBudget UNLIMITED =
-        new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0, 0, new long[0]);
+        new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0, 0, new long[0], Long.MAX_VALUE);
 
     /** Returns whether less than {@code share} of the capacity is left. */
     public boolean hasHeadroomBelow(double share) {

@@ -92,7 +92,7 @@ final class NamedFeedOwner {
 
   private void observeMessage(Message message) {
     if (message instanceof DiskBudget budget) {
-      minCapacityBytes = Math.min(minCapacityBytes, budget.capacityBytes());
+      minCapacityBytes = Math.min(minCapacityBytes, budget.quorumCapacityBytes());
       entryOverheadBytes = Math.max(entryOverheadBytes, budget.entryOverheadBytes());
     } else if (message instanceof DiskPressure pressure && !pressure.fullNodeIds().isEmpty()) {
       minCapacityBytes = 0;

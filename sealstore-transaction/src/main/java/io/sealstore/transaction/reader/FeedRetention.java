@@ -5,6 +5,7 @@ import io.sealstore.StoredFeed;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.message.AdminMessage.FeedsReply;
+import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.FeedUsage;
 import io.sealstore.transaction.checkpoint.VerdictArchive;
@@ -152,8 +153,10 @@ final class FeedRetention implements VerdictArchive {
   }
 
   private long computeLimitBytes() {
+    DiskBudget budget = diskPressure.getBudget();
+    long capacityBytes = Math.max(budget.capacityBytes(), budget.quorumCapacityBytes());
     return Math.min(
-        (long) (MAX_CAPACITY_SHARE * diskPressure.getBudget().capacityBytes()),
+        (long) (MAX_CAPACITY_SHARE * capacityBytes),
         MAX_STRIPE_BYTES * context.getTopology().stripeCount());
   }
 

@@ -40,7 +40,7 @@ class CheckpointPaceTest {
   }
 
   private static DiskBudget createBudget(long capacityGigabytes) {
-    return new DiskBudget(capacityGigabytes * GIGABYTE, 0, 0, 4096, 0, new long[0]);
+    return new DiskBudget(capacityGigabytes * GIGABYTE, 0, 0, 4096, 0, new long[0], 0);
   }
 
   private static CheckpointPace createPace(long dataGigabytes, DiskBudget budget) {

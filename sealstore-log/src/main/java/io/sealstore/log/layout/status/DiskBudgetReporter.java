@@ -47,6 +47,7 @@ public final class DiskBudgetReporter {
   private final Map<Integer, Long> recentBytesByShard = new TreeMap<>();
 
   private final Deque<Long> recentCapacities = new ArrayDeque<>();
+  private final Deque<Long> recentQuorumCapacities = new ArrayDeque<>();
   private boolean hasCurrentSizes;
   private int recentSlowdownPercent;
   private DiskBudget budget = DiskBudget.UNLIMITED;
@@ -116,13 +117,35 @@ public final class DiskBudgetReporter {
     }
     budget =
         new DiskBudget(
-            filterCapacity(capacityBytes),
+            filterCapacity(recentCapacities, capacityBytes),
             LongStream.of(headroomBytes).min().orElse(Long.MAX_VALUE),
             updateCheckpointBytes(),
             overheadBytes,
             recentSlowdownPercent,
-            selectFullerStripes(headroomBytes, capacityBytes));
+            selectFullerStripes(headroomBytes, capacityBytes),
+            filterCapacity(
+                recentQuorumCapacities,
+                stripes.stream()
+                    .mapToLong(this::computeQuorumCapacity)
+                    .min()
+                    .orElse(Long.MAX_VALUE)));
     recentSlowdownPercent = 0;
+  }
+
+  /**
+   * A full disk is a fault that the stripe tolerates, so f of them must not cost a named feed its
+   * changes. A replica that is absent or has not reported counts as large.
+   */
+  private long computeQuorumCapacity(Group stripe) {
+    Layout layout = cluster.getLayout();
+    return stripe.members().stream()
+        .map(replica -> monitor.getHealth(replica.nodeId()).storage().disk())
+        .filter(disk -> !disk.equals(DiskSpace.UNKNOWN))
+        .mapToLong(disk -> layout.stripes().size() * disk.capacityBytes())
+        .sorted()
+        .skip(layout.tolerance())
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Compares with the median, so at most half of the stripes move entries to the others. */
@@ -144,7 +167,7 @@ public final class DiskBudgetReporter {
    * Replicas that share a file system delete trimmed files at different moments, and the first then
    * seems smaller. So a capacity must have fallen for several updates.
    */
-  private long filterCapacity(long capacityBytes) {
+  private static long filterCapacity(Deque<Long> recentCapacities, long capacityBytes) {
     recentCapacities.removeIf(sizeBytes -> sizeBytes == Long.MAX_VALUE);
     recentCapacities.addLast(capacityBytes);
     if (recentCapacities.size() > FILTERED_UPDATE_COUNT) {
