@@ -31,6 +31,6 @@ Closing a client during 400 calls, and 600 concurrent calls, gave no wrong answe
 | Two administrators revoked each other at the same moment. | Revoking oneself was refused. | The second change fails. |
 | A gateway that was paused during a revocation accepted one later commit when it resumed. The command had listed it as unconfirmed. | The next request was denied. | A limit in the manual. |
 | `table list` is denied to `monitor` and to identities with grants. | Identities without grants get it. | A limit in the manual. |
-| A revoked administrator's `backup` reports "no gateway reaches the log". Its `status` names the revocation, but advises starting the nodes. | `log read` names the revocation. | Open. |
+| A revoked administrator's `backup` reports "no gateway reaches the log". Its `status` names the revocation, but advises starting the nodes. | `log read` names the revocation. | A command that only gets denials fails with one of them. |
 
 Not tried: several shards, a network partition, and the time until an idle connection to the binary port is closed.

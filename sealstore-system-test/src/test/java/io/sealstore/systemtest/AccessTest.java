@@ -214,7 +214,10 @@ class AccessTest {
     } finally {
       stream.destroy();
     }
-    secure.runCommand("log read --identity=leaked").assertFailure("identity=leaked is revoked");
+    for (String command :
+        List.of("log read", "status", "checkpoint", "backup --to=" + directory.resolve("denied"))) {
+      secure.runCommand(command + " --identity=leaked").assertFailure("identity=leaked is revoked");
+    }
     assertThat(secure.getPath("leaked", "storage-1", "/metrics")).contains("is revoked");
     assertThat(secure.readLogs()).containsPattern("Accepted identity=leaked .*CheckpointRequest");
     secure.runCommand("access grant leaked --table=* --access=admin").assertSuccess();

@@ -17,6 +17,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transport.security.MessageGuard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
@@ -39,6 +41,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient implements AutoCloseable {
   private record Call(String nodeId, Peer peer, CompletableFuture<Message> reply) {}
+
+  private static final class DeniedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DeniedException(String message) {
+      super(message);
+    }
+  }
 
   /** A system resolver turns to its second and third name server after 5 s each. */
   private static final long LOOKUP_TIMEOUT_SECONDS = 15;
@@ -111,7 +121,7 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Sends the request to all {@code nodeIds}, and returns the replies of those that answer. If none
-   * does, and one has no common version, it fails with an {@link UnsupportedVersionException}.
+   * does, and one has no common version or denies the permission, it fails with that cause.
    */
   public <R extends Message> CompletableFuture<List<R>> collectReplies(
       List<String> nodeIds,
@@ -128,15 +138,16 @@ public final class AdminClient implements AutoCloseable {
       Class<R> replyType,
       Duration timeout,
       Predicate<List<R>> isSufficient) {
-    var versionFailure = new AtomicReference<@Nullable UnsupportedVersionException>();
+    var finalFailure = new AtomicReference<@Nullable Throwable>();
     List<CompletableFuture<Optional<R>>> replies =
         nodeIds.stream()
             .map(nodeId ->
                 sendRequest(nodeId, requestFactory, replyType, timeout)
                     .handle((reply, error) -> {
                       if (error != null
-                          && error.getCause() instanceof UnsupportedVersionException cause) {
-                        versionFailure.set(cause);
+                          && (error.getCause() instanceof UnsupportedVersionException
+                              || error.getCause() instanceof DeniedException)) {
+                        finalFailure.set(error.getCause());
                       }
                       return Optional.ofNullable(reply);
                     }))
@@ -155,9 +166,9 @@ public final class AdminClient implements AutoCloseable {
     }
     return end.thenApply(unused -> {
       List<R> received = receivedReplies.get();
-      UnsupportedVersionException failure = versionFailure.get();
+      Throwable failure = finalFailure.get();
       if (received.isEmpty() && failure != null) {
-        throw failure;
+        throw new CompletionException(failure);
       }
       return received;
     });
@@ -198,7 +209,12 @@ public final class AdminClient implements AutoCloseable {
 
   private void handleReply(Peer sender, AdminMessage reply) {
     if (reply instanceof AdminFailure failure) {
-      failCall(reply.requestId(), new IOException(sender + ": " + failure.detail()));
+      String detail = sender + ": " + failure.detail();
+      failCall(
+          reply.requestId(),
+          failure.detail().startsWith(MessageGuard.DENIAL_PREFIX)
+              ? new DeniedException(detail)
+              : new IOException(detail));
     } else {
       completeCall(reply.requestId(), reply);
     }

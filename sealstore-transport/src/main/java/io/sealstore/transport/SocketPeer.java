@@ -365,7 +365,7 @@ abstract class SocketPeer implements Peer {
 
   private @Nullable Refusal checkMessage(Message message) {
     return identity == null && host.getCredentials() != null
-        ? MessageGuard.toDenial("permission denied: the sender has no identity")
+        ? MessageGuard.toDenial(MessageGuard.DENIAL_PREFIX + "the sender has no identity")
         : host.guard.checkMessage(this, identity, message);
   }
 

@@ -144,7 +144,7 @@ public final class AccessGuard implements MessageGuard {
       Peer sender, Identity identity, IdentityLimits limits, Message message, Access required) {
     if (limits.isRevoked()) {
       scheduleClose();
-      return "permission denied: identity=" + identity.name() + " is revoked";
+      return DENIAL_PREFIX + "identity=" + identity.name() + " is revoked";
     }
     if (!identity.access().includes(required)) {
       return AccessPolicy.findDenial(identity, message.getClass());
@@ -162,7 +162,7 @@ public final class AccessGuard implements MessageGuard {
     }
     return missingGrant == null
         ? null
-        : "permission denied: identity=" + identity.name() + " lacks " + missingGrant;
+        : DENIAL_PREFIX + "identity=" + identity.name() + " lacks " + missingGrant;
   }
 
   private static boolean isAdministrativeKey(byte[] bytes, int keyOffset) {

@@ -77,8 +77,9 @@ public final class AccessPolicy {
   public static @Nullable String findDenial(Identity identity, Class<?> messageType) {
     return isAllowed(identity.access(), messageType)
         ? null
-        : "permission denied: %s needs access=%s, but the sender has %s"
-            .formatted(messageType.getSimpleName(), getRequiredAccess(messageType), identity);
+        : MessageGuard.DENIAL_PREFIX
+            + "%s needs access=%s, but the sender has %s"
+                .formatted(messageType.getSimpleName(), getRequiredAccess(messageType), identity);
   }
 
   public static Access getRequiredAccess(Class<?> messageType) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** Authorizes every message from the network except those between nodes' roles. */
 @FunctionalInterface
 public interface MessageGuard {
+  /** Starts the detail of every denial, by which a tool tells it from an outage. */
+  String DENIAL_PREFIX = "permission denied: ";
+
   /** Applies only the {@link AccessPolicy}. */
   MessageGuard BY_CERTIFICATE =
       (sender, identity, message) ->
