@@ -25,6 +25,12 @@ class PythonClientTest {
   }
 
   @Test
+  void passesConformanceCases() throws Exception {
+    ClientConformance.checkProcess(
+        createPython(url, ClientConformance.DIRECTORY.resolve("driver.py").toString()));
+  }
+
+  @Test
   void runsExamples() throws Exception {
     String program = DocumentationTest.readCodeBlocks("docs/python.md", "python").getFirst();
 
@@ -41,10 +47,14 @@ class PythonClientTest {
   }
 
   static CommandResult runPython(String url, String... arguments) throws Exception {
+    return CommandResult.runProcess(createPython(url, arguments));
+  }
+
+  private static ProcessBuilder createPython(String url, String... arguments) {
     var builder = new ProcessBuilder("python3", "-B");
     builder.command().addAll(List.of(arguments));
     builder.environment().put("PYTHONPATH", "python");
     builder.environment().put("SEALSTORE_URL", url);
-    return CommandResult.runProcess(builder.directory(DocumentationTest.ROOT_DIRECTORY.toFile()));
+    return builder.directory(DocumentationTest.ROOT_DIRECTORY.toFile());
   }
 }

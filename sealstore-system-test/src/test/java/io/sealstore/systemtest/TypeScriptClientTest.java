@@ -43,6 +43,16 @@ class TypeScriptClientTest {
   }
 
   @Test
+  void passesConformanceCases(ProcessCluster cluster) throws Exception {
+    Files.copy(
+        ClientConformance.DIRECTORY.resolve("driver.mjs"), projectDirectory.resolve("driver.mjs"));
+    var builder = new ProcessBuilder("node", "driver.mjs").directory(projectDirectory.toFile());
+    builder.environment().put("SEALSTORE_URL", HttpEndpoint.ofNode(cluster, "gateway-1").url());
+
+    ClientConformance.checkProcess(builder);
+  }
+
+  @Test
   void runsExampleWithTls(@TempDir Path directory) throws Exception {
     Files.writeString(
         projectDirectory.resolve("example.mjs"),
