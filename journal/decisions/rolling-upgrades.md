@@ -50,4 +50,15 @@ The sequence was: upgrade, roll back, upgrade with one storage node killed, fina
 | 1, in which `onsale` and the checker ended before the finalization | 0 | 137 ms | 150 ms | passed |
 | 2 | 0 | 177 ms | 223 ms | passed |
 
-`RollingUpgradeTest` repeats a small form with a next version that it compiles. No stored format differed in these runs: there is only one, so no writer reads the cluster version yet.
+`RollingUpgradeTest` repeats a small form with a next version that it compiles. No stored format differed in these runs.
+
+## From version 4 to 5
+
+`scripts/upgrade-check ed14c400 --rate 500` ran the same sequence between two real builds, on 11 nodes with TLS and eight busy cores. It made 34 restarts and one kill in 300 s.
+
+| New build | Commits/s of `onsale` | Failed calls | Longest commit gap | Audit, history |
+|---|---|---|---|---|
+| `feb95f25` | 631 | 0 | 190 ms | passed |
+
+The history checker's own calls are not counted as failures, because it sets timeouts that are too short on purpose. The run found no bug. Raising the version took one line, and its first feature,
+[named feeds](named-feeds.md), needed no second codec: one ignorable component per changed reply, and formats that appear only while a feed exists.
