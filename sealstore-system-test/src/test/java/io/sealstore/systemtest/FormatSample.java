@@ -64,6 +64,13 @@ record FormatSample(
             .withFingerprint(idempotencyKey));
   }
 
+  /** Lets the feed {@code name} release the whole log. */
+  static void acknowledgeFeed(ProcessCluster cluster, String name) {
+    try (var client = cluster.connectClient()) {
+      client.openNamedFeed(name).acknowledge(client.fetchLatestPosition());
+    }
+  }
+
   /** Gateways store nothing, so their count is free. */
   static LocalTopology createTopology(int gatewayCount) {
     return new LocalTopology(

@@ -42,6 +42,7 @@ class FormatSampleGenerator {
   private static final int MAX_MERGE_ATTEMPTS = 100;
   private static final int HOLE_COUNT = 200;
   private static final String COUNTER_NAME = "stock";
+  private static final String FEED_NAME = "sample-feed";
   private static final long QUOTA_BYTES = 987_654_321;
   private static final long COUNTER_MAXIMUM = 2000;
   private static final Instant EXPIRY_TIME = Instant.parse("2120-01-01T00:00:00Z");
@@ -67,7 +68,9 @@ class FormatSampleGenerator {
   private FormatSample writeHistory() throws Exception {
     writeRound(/* round= */ 0);
     writeRound(/* round= */ 1);
+    runNestedCommand("feed", "create", FEED_NAME, "--table=" + FormatSample.TABLE);
     cluster.runSubcommand("checkpoint").assertSuccess();
+    FormatSample.acknowledgeFeed(cluster, FEED_NAME);
     writeRound(/* round= */ 2);
     runNestedCommand("table", "quota", FormatSample.TABLE, "--bytes=" + QUOTA_BYTES);
     String abortedId = writeAbortedRecord();
@@ -88,7 +91,7 @@ class FormatSampleGenerator {
           Map.of(COUNTER_NAME, counterValue),
           positionsByTransactionId,
           idempotencyKeys,
-          Map.of("table", Long.toString(QUOTA_BYTES)),
+          Map.of("table", Long.toString(QUOTA_BYTES), "feed", FEED_NAME),
           abortedId,
           firstOffset,
           lastOffset,

@@ -32,7 +32,17 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(
-    strings = {"1", "2", "2-released", "2-upgraded-to-3", "3", "3-complete", "3-released", "4"})
+    strings = {
+      "1",
+      "2",
+      "2-released",
+      "2-upgraded-to-3",
+      "3",
+      "3-complete",
+      "3-released",
+      "4",
+      "5"
+    })
 @Execution(ExecutionMode.CONCURRENT)
 class ReleasedFormatTest {
   /**
@@ -97,6 +107,11 @@ class ReleasedFormatTest {
       cluster.runSubcommand("backup", "--to", backup).assertSuccess();
 
       cluster.runSubcommand("checkpoint").assertSuccess();
+      String feedName = sample.listedTextsByCommand().get("feed");
+      if (feedName != null) {
+        FormatSample.acknowledgeFeed(cluster, feedName);
+        cluster.runSubcommand("checkpoint").assertSuccess();
+      }
       cluster.killNodes();
       cluster.startNodes();
 

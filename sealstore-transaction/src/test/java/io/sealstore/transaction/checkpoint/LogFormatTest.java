@@ -3,6 +3,8 @@ package io.sealstore.transaction.checkpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.ChangeFilter;
+import io.sealstore.FeedDefinition;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.BarrierTime;
@@ -10,16 +12,21 @@ import io.sealstore.log.storage.EntryMerger;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.EntryVerdicts;
+import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
+import io.sealstore.transaction.file.VerdictPage;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.format.BatchStamp;
@@ -136,6 +143,22 @@ class LogFormatTest {
     Files.write(Path.of("target/log-format-4.txt"), lines);
 
     assertThat(lines).isEqualTo(readLines(4));
+  }
+
+  @Test
+  void encodesVersionFive() throws IOException {
+    var abort = new EntryVerdicts.SkippedRecord(1, new Outcome(Verdict.CONFLICT, 2, 3));
+    var verdicts = new EntryVerdicts(7, List.of(abort), new long[] {4}, new long[] {6});
+    addLine(
+        "archive",
+        ArchiveEntries.encodeEntry(
+            new ArchiveEntries.ArchiveHeader(5, 8),
+            new VerdictPage(0, 5, List.of(verdicts), new long[] {6})));
+    var feed = new FeedDefinition("billing", new ChangeFilter(List.of("seat"), "A"), 1000);
+    addLine("feedCounter", FeedKeys.createCounterName(feed).toCounterKey().getEncoded());
+    Files.write(Path.of("target/log-format-5.txt"), lines);
+
+    assertThat(lines).isEqualTo(readLines(5));
   }
 
   /** Its parts hold expiry times, and its split batch has no expiry base. */
