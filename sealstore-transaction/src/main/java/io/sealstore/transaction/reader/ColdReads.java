@@ -26,6 +26,12 @@ final class ColdReads {
   /** Each flush examines all of them. */
   private static final int MAX_READ_COUNT = 4096;
 
+  /**
+   * Lookups carry a few percent of a peak load. More reads would wait until their timeout, while
+   * they fill the gateways' windows and so keep out the reads of resident partitions.
+   */
+  private static final int MAX_READ_COUNT_WHILE_LOADING = 256;
+
   /** A page of a table scan keeps the buckets that it may read in memory. */
   private static final int MAX_BUCKETS_PER_PAGE = 64;
 
@@ -48,18 +54,24 @@ final class ColdReads {
   private final BucketRange shardBuckets;
   private final Supplier<PartitionSource> source;
   private final Consumer<Waiter<ReadQuery>> refuser;
+  private final Consumer<Waiter<ReadQuery>> shedder;
   private List<HeldRead> heldReads = new ArrayList<>();
 
-  /** {@code refuser} makes the gateway turn to another reader, or try again. */
+  /**
+   * @param refuser makes the gateway turn to another reader, or the client try again
+   * @param shedder refuses a read as an overload
+   */
   ColdReads(
       Environment environment,
       BucketRange shardBuckets,
       Supplier<PartitionSource> source,
-      Consumer<Waiter<ReadQuery>> refuser) {
+      Consumer<Waiter<ReadQuery>> refuser,
+      Consumer<Waiter<ReadQuery>> shedder) {
     this.environment = environment;
     this.shardBuckets = shardBuckets;
     this.source = source;
     this.refuser = refuser;
+    this.shedder = shedder;
   }
 
   /** Adds the partitions that {@code query} may read. A refresh finds no change in evicted ones. */
@@ -96,6 +108,8 @@ final class ColdReads {
         readyReads.add(ready);
       } else if (heldReads.size() == MAX_READ_COUNT || nowNanos - read.deadlineNanos >= 0) {
         refuser.accept(read.waiter);
+      } else if (heldReads.size() == MAX_READ_COUNT_WHILE_LOADING && !state.isLoaded()) {
+        shedder.accept(read.waiter);
       } else {
         heldReads.add(read);
         if (index >= firstArrivalIndex) {

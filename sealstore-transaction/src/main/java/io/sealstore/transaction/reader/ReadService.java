@@ -89,7 +89,12 @@ final class ReadService {
         new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
     this.flushTimer = new OnDemandTimer(environment, () -> {});
     this.coldReads =
-        new ColdReads(environment, shard.buckets(), partitionSource, this::refuseUntilCurrent);
+        new ColdReads(
+            environment,
+            shard.buckets(),
+            partitionSource,
+            this::refuseUntilCurrent,
+            this::refuseUntilLoaded);
     this.scheduledCounter =
         environment
             .getMetrics()
@@ -161,6 +166,14 @@ final class ReadService {
   private void refuseUntilCurrent(Waiter<ReadQuery> waiter) {
     refuseRequest(
         waiter.peer, waiter.request.request(), Reason.UNAVAILABLE, "the reader is catching up");
+  }
+
+  private void refuseUntilLoaded(Waiter<ReadQuery> waiter) {
+    refuseRequest(
+        waiter.peer,
+        waiter.request.request(),
+        Reason.OVERLOADED,
+        "the reader is loading its records, and too many reads wait for theirs");
   }
 
   private void handleRead(Peer peer, ShardRead read) {

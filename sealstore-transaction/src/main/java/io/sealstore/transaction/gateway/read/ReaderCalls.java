@@ -145,7 +145,10 @@ public final class ReaderCalls {
     // The reader may have stopped serving since its last report.
     boolean isUnavailable = refusal.reason() == Refusal.Reason.UNAVAILABLE;
     call.reader.needsPoll |= isUnavailable;
-    boolean isOfThisReplica = isUnavailable || refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD;
+    boolean isOfThisReplica =
+        isUnavailable
+            || refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD
+            || (refusal.reason() == Refusal.Reason.OVERLOADED && call.reader.isLoading);
     if (!isOfThisReplica || !tryOtherReplica(call, isUnavailable)) {
       finishCall(call.requestId, refusal);
     }

@@ -31,6 +31,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One fresh read per millisecond from a shard with two mock readers, while the reader of another
@@ -122,13 +124,15 @@ class ReaderCallsTest {
     assertThat(first.readCount).isZero();
   }
 
-  @Test
-  void movesReadsBackFromLoadingReaderAfterPauseOfLoadedOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesReadsBackFromLoadingReaderAfterPauseOfLoadedOne(boolean isOverloaded) {
     first.isLoading = true;
+    first.isOverloaded = isOverloaded;
     network.runFor(MILLISECONDS.toNanos(500));
-    network.setIsolated(second.nodeId, true);
+    second.isPaused = true;
     sendReads(150);
-    network.setIsolated(second.nodeId, false);
+    second.isPaused = false;
     sendReads(100);
 
     assertAllReadsSucceed();
@@ -220,6 +224,8 @@ class ReaderCallsTest {
     /** A loading reader answers no read. */
     boolean isLoading;
 
+    boolean isOverloaded;
+    boolean isPaused;
     int readCount;
     List<Mismatch> mismatches = List.of();
 
@@ -230,10 +236,13 @@ class ReaderCallsTest {
       var buckets = BucketRange.ofShard(shard, 2);
       environment.addMessageHandler(
           PollReader.class,
-          (sender, _) ->
+          (sender, _) -> {
+            if (!isPaused) {
               sender.send(
                   new ReaderProgress(
-                      getSnapshot(), isServing, false, buckets, 0, Long.MAX_VALUE, isLoading)));
+                      getSnapshot(), isServing, false, buckets, 0, Long.MAX_VALUE, isLoading));
+            }
+          });
       environment.addMessageHandler(
           ShardCompare.class,
           (sender, compare) ->
@@ -243,7 +252,9 @@ class ReaderCallsTest {
           ShardRead.class,
           (sender, read) -> {
             readCount++;
-            if (!isLoading) {
+            if (isOverloaded) {
+              sender.send(new Refusal(read.request().requestId(), Refusal.Reason.OVERLOADED, ""));
+            } else if (!isLoading) {
               answerRead(sender, read.request());
             }
           });
@@ -256,7 +267,7 @@ class ReaderCallsTest {
     private void answerRead(Peer sender, ReadRequest read) {
       if (!isServing) {
         sender.send(new Refusal(read.requestId(), Refusal.Reason.UNAVAILABLE, ""));
-      } else if (getSnapshot() >= read.selector().position()) {
+      } else if (!isPaused && getSnapshot() >= read.selector().position()) {
         sender.send(new ReadReply(read.requestId(), getSnapshot(), List.of()));
       } else {
         environment.schedule(MILLISECONDS.toNanos(1), () -> answerRead(sender, read));
