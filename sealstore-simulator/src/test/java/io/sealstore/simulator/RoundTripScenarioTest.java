@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
@@ -13,8 +14,10 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +62,73 @@ class RoundTripScenarioTest {
 
     assertThat(result.attemptCount()).isEqualTo(1);
     assertThat(seenValues).containsExactly(1);
+  }
+
+  @Test
+  void readsOnlyIdempotencyKeyBeforeOwnWrite() {
+    putValue(client, 1, FIRST_KEY);
+    List<Key> requestedKeys = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.message() instanceof ReadRequest read) {
+            requestedKeys.addAll(read.keys());
+          }
+        });
+
+    var result =
+        cluster.waitForResult(client.runTransaction(createOrderOptions(), this::incrementValue));
+
+    assertThat(result.value()).isEqualTo(2);
+    assertThat(requestedKeys).containsExactly(IdempotencyRecord.createKey("order"));
+  }
+
+  @Test
+  void showsNoOwnWriteToRepeat() {
+    TransactionOptions order = createOrderOptions();
+    commitOrder(order);
+    putValue(client, 1, FIRST_KEY);
+
+    var result = cluster.waitForResult(client.runTransaction(order, this::incrementValue));
+
+    assertThat(result.isDuplicate()).isTrue();
+    assertThat(seenValues).isEmpty();
+  }
+
+  @Test
+  void commitsNoOwnWriteIfIdempotencyKeyIsUsedAfterItsLookup() {
+    TransactionOptions order = createOrderOptions();
+    putValue(client, 1, FIRST_KEY);
+    MessageRule commits =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof CommitRequest commit
+                    && commit.transaction().listWrittenKeys().contains(FIRST_KEY));
+    var result = client.runTransaction(order, this::incrementValue);
+    cluster.waitUntil(() -> !commits.getHeldMessages().isEmpty(), Duration.ofSeconds(1));
+    commitOrder(order);
+    commits.releaseMessages();
+
+    assertThat(cluster.waitForResult(result).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void showsOneSnapshotAfterLookupOfIdempotencyKey() {
+    putValue(client, 1, FIRST_KEY);
+    putValue(otherClient, 5, FIRST_KEY, SECOND_KEY);
+    List<List<Integer>> seenPairs = new ArrayList<>();
+
+    cluster.waitForResult(
+        client.runTransaction(
+            createOrderOptions(),
+            tx ->
+                readValue(tx, FIRST_KEY)
+                    .thenCompose(first ->
+                        readValue(tx, SECOND_KEY)
+                            .thenApply(second -> seenPairs.add(List.of(first, second))))));
+
+    assertThat(seenPairs).containsExactly(List.of(5, 5));
   }
 
   @Test
@@ -201,5 +271,21 @@ class RoundTripScenarioTest {
           }
           return completedFuture(true);
         }));
+  }
+
+  private TransactionOptions createOrderOptions() {
+    Instant now = Instant.ofEpochMilli(cluster.getSimulation().getWallClockMillis());
+    return TransactionOptions.DEFAULT.withIdempotencyKey(
+        IdempotencyKey.of("order").withDeadline(now.plusSeconds(60)));
+  }
+
+  private void commitOrder(TransactionOptions order) {
+    cluster.waitForResult(
+        otherClient.runTransaction(
+            order,
+            tx -> {
+              tx.put(SECOND_KEY, new byte[] {7});
+              return CompletableFuture.completedFuture(true);
+            }));
   }
 }

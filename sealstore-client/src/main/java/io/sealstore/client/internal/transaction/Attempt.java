@@ -56,6 +56,9 @@ final class Attempt {
   /** A read that is sent together with the function's first. */
   private @Nullable AttemptRead<?> deferredRead;
 
+  /** The read of the idempotency key's record, before which the function must see no value. */
+  private @Nullable AttemptRead<?> keyLookup;
+
   private boolean hasUntrackedReads;
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
@@ -146,7 +149,7 @@ final class Attempt {
       return null;
     }
     if (prefetchedWrites == null) {
-      return reuseWrites(keys);
+      return keyLookup == null || keyLookup.result.isDone() ? reuseWrites(keys) : null;
     }
     List<VersionedValue> values = new ArrayList<>(keys.size());
     for (Key key : keys) {
@@ -173,8 +176,9 @@ final class Attempt {
   }
 
   /** Runs {@code read} just before the next other read, or in {@link #runDeferredRead}. */
-  void deferRead(AttemptRead<?> read) {
+  void deferKeyLookup(AttemptRead<?> read) {
     deferredRead = read;
+    keyLookup = read;
   }
 
   void runDeferredRead() {
@@ -216,7 +220,7 @@ final class Attempt {
       startRead(read);
     } else if (hasServedSnapshot()) {
       dispatcher.submitRequest(read);
-    } else {
+    } else if (!tryReuseAfterKeyLookup(read)) {
       isSelectingSnapshot = true;
       if (!read.isTracked) {
         transaction.getSnapshotPolicy().avoidValidation();
@@ -293,6 +297,32 @@ final class Attempt {
     reads.setReservationId(transaction.getSnapshotPolicy().getReservationId());
     logId = transaction.getSession().environment.getLogId();
     transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot, time.passedMillis());
+  }
+
+  /**
+   * Sends only the lookup of the key, if {@link LastCommit} has the other values of {@code read}.
+   */
+  private boolean tryReuseAfterKeyLookup(AttemptRead<?> read) {
+    if (!(read instanceof KeyReadGroup group && group.isTracked && group.startsWith(keyLookup))) {
+      return false;
+    }
+    List<VersionedValue> values = reuseWrites(group.keys.subList(1, group.keys.size()));
+    if (values == null) {
+      return false;
+    }
+    reusedValues = AppendLists.appendAll(List.of(VersionedValue.ABSENT), values);
+    isSelectingSnapshot = true;
+    group.useLocalValues(List.copyOf(reusedValues));
+    transaction.getSession().dispatcher.submitFirstRead(group);
+    return true;
+  }
+
+  /**
+   * A reader has found the key unused after the reused commit, and replay checks that nobody has
+   * written it since that commit.
+   */
+  void acceptUnusedKey() {
+    isSelectingSnapshot = false;
   }
 
   /**

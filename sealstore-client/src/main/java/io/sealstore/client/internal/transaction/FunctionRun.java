@@ -126,7 +126,7 @@ final class FunctionRun<T extends @Nullable Object> {
             List.of(recordKey),
             /* maxBytes= */ Long.MAX_VALUE,
             (keys, values) -> values[0]);
-    attempt.deferRead(read);
+    attempt.deferKeyLookup(read);
     return read.result.whenComplete((record, failure) -> {
       if (failure != null || IdempotencyRecord.isOutcome(record)) {
         attempt.endAttempt();

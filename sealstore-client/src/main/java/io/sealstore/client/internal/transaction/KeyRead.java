@@ -96,7 +96,7 @@ final class KeyRead<T> extends AttemptRead<T> {
   }
 
   /** {@code replyValues} belong to the keys of {@link #collectMissingKeys}. */
-  private void acceptValues(List<VersionedValue> replyValues, ReadTime time) {
+  void acceptValues(List<VersionedValue> replyValues, ReadTime time) {
     List<Key> requestedKeys = collectMissingKeys();
     int index = firstMissingIndex;
     for (int replyIndex = 0; replyIndex < replyValues.size(); replyIndex++, index++) {

@@ -4,13 +4,20 @@ import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One request for several {@link KeyRead}s of an attempt. Each continues by itself afterwards. */
 final class KeyReadGroup extends AttemptRead<Void> {
+  final List<Key> keys;
   private final List<KeyRead<?>> members;
-  private final List<Key> keys;
+
+  /** Those of all keys if the first is an unused idempotency key, which alone is then requested. */
+  private @Nullable List<VersionedValue> localValues;
 
   private KeyReadGroup(List<KeyRead<?>> members, List<Key> keys) {
     super(members.get(0).attempt, members.stream().allMatch(member -> member.isTracked));
@@ -51,6 +58,14 @@ final class KeyReadGroup extends AttemptRead<Void> {
     return requests;
   }
 
+  boolean startsWith(@Nullable AttemptRead<?> read) {
+    return members.get(0).equals(read);
+  }
+
+  void useLocalValues(List<VersionedValue> values) {
+    localValues = values;
+  }
+
   @Override
   public void run() {
     attempt.startRead(this);
@@ -58,21 +73,48 @@ final class KeyReadGroup extends AttemptRead<Void> {
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    return new ReadRequest(requestId, priority, addRefusedTime(attempt.createSelector()), keys);
+    return new ReadRequest(
+        requestId,
+        priority,
+        addRefusedTime(attempt.createSelector()),
+        localValues == null ? keys : keys.subList(0, 1));
   }
 
   @Override
   void processReply(ClientMessage message) {
     var reply = (ReadReply) message;
+    if (localValues == null) {
+      distributeValues(
+          reply.values(),
+          (member, values) ->
+              member.processReply(
+                  new ReadReply(reply.requestId(), reply.snapshot(), values, reply.time())));
+    } else if (!isUnused(reply.values().get(0))) {
+      members.get(0).processReply(reply);
+      members.subList(1, members.size()).forEach(attempt::startRead);
+    } else {
+      attempt.acceptUnusedKey();
+      distributeValues(
+          localValues,
+          (member, values) -> {
+            if (!attempt.rejectRead(member)) {
+              member.acceptValues(values, attempt.getSnapshotTime());
+            }
+          });
+    }
+  }
+
+  private static boolean isUnused(VersionedValue record) {
+    return record.version() == VersionedValue.ABSENT.version()
+        && record.expiryMillis() == Mutation.NO_EXPIRY;
+  }
+
+  private void distributeValues(
+      List<VersionedValue> values, BiConsumer<KeyRead<?>, List<VersionedValue>> receiver) {
     int startIndex = 0;
     for (KeyRead<?> member : members) {
       int endIndex = startIndex + member.collectMissingKeys().size();
-      member.processReply(
-          new ReadReply(
-              reply.requestId(),
-              reply.snapshot(),
-              reply.values().subList(startIndex, endIndex),
-              reply.time()));
+      receiver.accept(member, values.subList(startIndex, endIndex));
       startIndex = endIndex;
     }
   }

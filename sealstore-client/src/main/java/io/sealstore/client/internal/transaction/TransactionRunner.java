@@ -179,11 +179,14 @@ final class TransactionRunner<T extends @Nullable Object>
     }
   }
 
-  /** A caller that limits the attempts gets none that is likely to be wasted. */
+  /**
+   * A caller that limits the attempts gets none that is likely to be wasted. A key with a lifetime
+   * needs the time of a served snapshot.
+   */
   @Override
   public boolean mayReuseWrites() {
     return retries.isEmpty()
-        && options.idempotencyKey() == null
+        && (keyedCall == null || keyedCall.key.deadline().isPresent())
         && options.readMode() == ReadMode.OPTIMISTIC
         && options.maxAttemptCount() == Integer.MAX_VALUE;
   }
