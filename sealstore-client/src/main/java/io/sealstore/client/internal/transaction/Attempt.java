@@ -149,7 +149,8 @@ final class Attempt {
       return null;
     }
     if (prefetchedWrites == null) {
-      return keyLookup == null || keyLookup.result.isDone() ? reuseWrites(keys) : null;
+      // The other reads wait behind the lookup, so none reuses a value before its reply.
+      return read.equals(keyLookup) ? null : reuseWrites(keys);
     }
     List<VersionedValue> values = new ArrayList<>(keys.size());
     for (Key key : keys) {
