@@ -34,6 +34,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Failure detection](decisions/failure-detection.md): **superseded** in part by [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Fairness on hot keys](decisions/fairness.md)
+- [A retry on the write that it lost to](decisions/first-change.md)
 - [Thousands of HTTP feed subscribers](decisions/feed-subscribers.md)
 - [Shared frames and socket threads](decisions/frames-and-socket-threads.md): **superseded** in part by the next entry
 - [The gateway's socket thread, and its packets](decisions/gateway-socket-thread.md)

@@ -182,3 +182,5 @@ The simulator shows the cause with 20 seats, 820 visits per second and seat, and
 
 Neither helps the fast clients' latency, which stays at one or two slow turns (p99 0.8 to 1.9 s, against 0.8 to 3.5 s), and holds fell from 125 to 60 a second, because slow turns now run to their end.
 That is the price of giving a slow client its turn at all. A pause between two turns at one key would bound their share of its time. It was not built: it needs state for idle keys, and clients leave a slow gateway within seconds.
+
+Most of those turns were later [avoided altogether](first-change.md).
