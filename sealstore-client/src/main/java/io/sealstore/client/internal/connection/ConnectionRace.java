@@ -47,6 +47,11 @@ final class ConnectionRace {
     this.owner = owner;
     this.cause = cause;
     gatewayIds.stream().limit(MAX_ATTEMPT_COUNT).forEach(remainingIds::add);
+    if (cause == Cause.PREFERENCE) {
+      registry.startingMigrations.add(this);
+      registry.environment.schedule(
+          ATTEMPT_INTERVAL_NANOS, () -> registry.startingMigrations.remove(this));
+    }
     startAttempt();
   }
 
@@ -78,6 +83,7 @@ final class ConnectionRace {
   /** Closes all remaining attempts. A queued handshake costs its gateway nothing then. */
   void endRace() {
     isEnded = true;
+    registry.startingMigrations.remove(this);
     gatewayIdsByPeer.keySet().forEach(registry::closePeer);
   }
 

@@ -308,7 +308,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
 
   private void checkWeight() {
     boolean isAvailable = !getSelector().isUnavailable(gatewayId);
-    if (isAvailable && !registry.allowsMigration(environment.getNanoTime())) {
+    if (isAvailable && !registry.allowsMigration()) {
       nextMigrationNanos = Long.MIN_VALUE; // The next request asks again.
       return;
     }
@@ -340,7 +340,6 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     boolean isRecent = nowNanos - lastMigrationNanos <= 4 * RACE_TIMEOUT.maximumNanos();
     failedMigrationCount = isRecent ? failedMigrationCount + 1 : 1;
     lastMigrationNanos = nowNanos;
-    registry.recordMigration(nowNanos);
     scheduleMigration();
     startRace(Cause.PREFERENCE, gatewayIds, RACE_TIMEOUT.initialNanos());
   }

@@ -1,7 +1,5 @@
 package io.sealstore.client.internal.connection;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.UploadProgress;
@@ -10,9 +8,11 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The configured gateways and the open peers of all connections of one thread. It passes the events
@@ -33,13 +33,11 @@ public final class GatewayRegistry {
   record Counters(Counter failovers, Counter migrations, Counter pingTimeouts) {}
 
   /**
-   * A TLS handshake takes about 1 ms of this thread, during which it serves no connection. So
-   * thousands that move at once would stop all requests for seconds. See
+   * A TLS handshake takes about 1 ms of this thread, so thousands at once would stop its requests
+   * for seconds. With this bound, they use the time that requests leave. See
    * journal/decisions/gateway-socket-thread.md.
    */
-  private static final long MIGRATION_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
-
-  private static final int MAX_MIGRATION_BURST_COUNT = 32;
+  private static final int MAX_MIGRATION_COUNT = 32;
 
   final Environment environment;
   final ClientHost host;
@@ -49,7 +47,9 @@ public final class GatewayRegistry {
   private final Map<Peer, PeerOwner> ownersByPeer = new LinkedHashMap<>();
   private List<String> gatewayIds;
   private List<String> localGatewayIds = List.of();
-  private long nextMigrationNanos = Long.MIN_VALUE;
+
+  /** The migrations whose first attempt is neither answered nor overdue. */
+  final Set<ConnectionRace> startingMigrations = new HashSet<>();
 
   public GatewayRegistry(
       Environment environment, ClientHost host, PauseAwareClock clock, List<String> gatewayIds) {
@@ -94,13 +94,8 @@ public final class GatewayRegistry {
   }
 
   /** Returns whether a connection may now leave a gateway that works. */
-  boolean allowsMigration(long nowNanos) {
-    return nowNanos >= nextMigrationNanos;
-  }
-
-  void recordMigration(long nowNanos) {
-    long burstStartNanos = nowNanos - (MAX_MIGRATION_BURST_COUNT - 1) * MIGRATION_INTERVAL_NANOS;
-    nextMigrationNanos = Math.max(nextMigrationNanos, burstStartNanos) + MIGRATION_INTERVAL_NANOS;
+  boolean allowsMigration() {
+    return startingMigrations.size() < MAX_MIGRATION_COUNT;
   }
 
   Peer openPeer(String gatewayId, PeerOwner owner) {

@@ -357,7 +357,7 @@ class FailoverTest {
 
   @ParameterizedTest
   @ValueSource(ints = {GatewayWeight.LOWEST, GatewayWeight.UNAVAILABLE})
-  void pacesHandshakesOnlyWhileGatewayWorks(int weight) {
+  void limitsHandshakesOnlyWhileGatewayWorks(int weight) {
     List<AsyncSealstoreClient> clients =
         IntStream.range(0, 100)
             .mapToObj(index -> cluster.core.createClient(cluster.core.createChannel(0, "g0")))
@@ -372,11 +372,16 @@ class FailoverTest {
     List.copyOf(cluster.openPeers)
         .forEach(peer -> cluster.sendReply(peer, createPong(0, "g0", weight)));
 
-    boolean isPaced = weight == GatewayWeight.LOWEST;
-    assertThat(cluster.openPeers).hasSize(100 + (isPaced ? 32 : 100));
-    cluster.advanceTime(100);
+    boolean isLimited = weight == GatewayWeight.LOWEST;
+    assertThat(cluster.openPeers).hasSize(100 + (isLimited ? 32 : 100));
+
+    // An answer lets the next connection start, and so does an attempt that has none in time.
+    cluster.sendReply(cluster.openPeers.get(100), createPong(0, "g0", weight));
     startReads.run();
-    assertThat(cluster.openPeers).hasSize(100 + (isPaced ? 32 + 25 : 100));
+    assertThat(cluster.openPeers).hasSize(isLimited ? 100 + 33 : 199);
+    cluster.advanceTime(200);
+    startReads.run();
+    assertThat(cluster.openPeers).hasSize(isLimited ? 100 + 33 + 32 : 199);
   }
 
   private void serveRequests(long durationMillis) {
