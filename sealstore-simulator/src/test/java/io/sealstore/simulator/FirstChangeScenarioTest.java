@@ -19,10 +19,13 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several writes of a seat precede the commit of a slow attempt that has read it. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2})
 class FirstChangeScenarioTest {
   private static final Key SEAT = Key.of("seat", "1");
   private static final Key HOLD = Key.of("hold", "1");
@@ -31,18 +34,23 @@ class FirstChangeScenarioTest {
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withReadMode(ReadMode.BARRIER);
 
-  @AutoClose
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(
-          /* seed= */ 1, ClusterSpec.of(1, 1, 3, 0).withProductionSizes());
-
-  private final AsyncSealstoreClient buyer = cluster.connectClient().getApi();
-  private final AsyncSealstoreClient rival = cluster.connectClient().getApi();
+  @AutoClose private final SimulatedCluster cluster;
+  private final AsyncSealstoreClient buyer;
+  private final AsyncSealstoreClient rival;
 
   /** The value that each attempt has read. */
   private final List<Integer> readValues = new ArrayList<>();
 
   private CompletableFuture<Boolean> firstAttemptGate = new CompletableFuture<>();
+
+  FirstChangeScenarioTest(long seed) {
+    cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 1, 3, 0).withProductionSizes());
+    buyer = cluster.connectClient().getApi();
+    rival = cluster.connectClient().getApi();
+    // The first requests to a new cluster can take 200 ms, which would count as lost time.
+    writeSeat(rival, FREE);
+    cluster.waitForResult(buyer.runReadOnly(view -> view.get(SEAT)));
+  }
 
   @Test
   void retriesOnWriteThatItHasLostTo() {
