@@ -108,6 +108,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [What the fixes of 0.3.0 cost](measurements/correctness-costs.md)
 - [Fault runs](measurements/fault-runs.md)
 - [The cost of a round trip on an event loop](measurements/gateway-cost.md)
+- [Independent audit of version 0.4.0](measurements/independent-audit-0.4.0.md)
 - [Independent audit of version 0.2.0](measurements/independent-audit-0.2.0.md)
 - [Independent audit](measurements/independent-audit.md)
 - [The latency budget on separate machines](measurements/latency-budget.md)
