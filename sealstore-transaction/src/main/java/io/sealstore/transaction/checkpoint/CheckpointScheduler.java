@@ -380,12 +380,13 @@ final class CheckpointScheduler {
     if (writers.isEmpty()) {
       return;
     }
-    addCredit();
+    boolean isPaced = addCredit();
     for (CheckpointWriter writer : writers) {
       if (writer.getPhase() != Phase.COPYING) {
         continue;
       }
-      int maxStepCount = 1 + (int) (creditBytes / settings.stepBytes());
+      int maxStepCount =
+          isPaced ? 1 + (int) (creditBytes / settings.stepBytes()) : Integer.MAX_VALUE;
       if ((creditBytes < 0 && !writer.getPlan().holdsTables())
           || !writer.continueCopy(maxStepCount)) {
         stepTimer.arm(Timing.STEP_DELAY_NANOS);
@@ -397,16 +398,20 @@ final class CheckpointScheduler {
     }
   }
 
-  /** Spreads the due records over the log that remains until the checkpoint's deadline. */
-  private void addCredit() {
+  /**
+   * Spreads the due records over the log that remains until the checkpoint's deadline. Returns
+   * false if the checkpoint has no pace.
+   */
+  private boolean addCredit() {
     long nowNanos = environment.getNanoTime();
     LogPoint now = getAppliedPoint();
     double remainingIntervals =
         pace.getDeadlineIntervals()
             - pace.countIntervals(catalog.getNewestTables().getStart(), now);
     boolean isAwaited = currentEvictor.get().isUrgent() || diskPressure.getSlowdownPercent() > 0;
-    if (remainingIntervals <= 0 || isUrgent() || isAwaited) {
-      creditBytes = (double) MAX_CREDIT_STEPS * settings.stepBytes();
+    boolean isPaced = remainingIntervals > 0 && !isUrgent() && !isAwaited;
+    if (!isPaced) {
+      creditBytes = 0;
     } else {
       double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
       double pacedBytes = dueBytes * pace.countIntervals(creditedPoint, now) / remainingIntervals;
@@ -417,6 +422,7 @@ final class CheckpointScheduler {
     }
     creditedNanos = nowNanos;
     creditedPoint = now;
+    return isPaced;
   }
 
   /** Digests are cumulative, so those after the last copy cover a whole file. */
