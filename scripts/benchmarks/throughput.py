@@ -14,7 +14,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .cluster import read_memory_bytes
+from .cluster import fetch_metric, read_memory_bytes
 from .options import list_arguments
 from .workload import format_outcomes, meets_objective
 
@@ -47,7 +47,7 @@ SETUPS = {
 }
 TIMELINE_COLUMN_COUNT = 20
 
-Usage = collections.namedtuple("Usage", "resident_bytes disk_bytes free_bytes")
+Usage = collections.namedtuple("Usage", "resident_bytes disk_bytes free_bytes written_bytes upload_bytes")
 
 # A generator's pause counts as latency, and its length does not depend on this size.
 GENERATOR_JAVA_OPTIONS = "-Xmn3g"
@@ -87,13 +87,19 @@ def read_thread_micros(pids_by_role):
     return micros
 
 
-def read_usage(directory, pids):
-    """Returns the resident memory of `pids`, and the used and free disk space of `directory`."""
+def read_written_bytes(pid):
+    return int(re.search(r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.MULTILINE)[1])
+
+
+def read_usage(directory, pids, storage_nodes):
+    """Returns the memory and the writes of `pids`, and the used and free disk space of `directory`."""
     du_output = subprocess.run(["du", "-sB1", directory], capture_output=True, text=True).stdout
     return Usage(
         resident_bytes=sum(map(read_memory_bytes, pids)),
         disk_bytes=int(du_output.split()[0]),
         free_bytes=shutil.disk_usage(directory).free,
+        written_bytes=sum(map(read_written_bytes, pids)),
+        upload_bytes=sum(fetch_metric(node, "storage_uploaded_file_bytes_total") for node in storage_nodes),
     )
 
 
@@ -117,6 +123,7 @@ def run_onsale(cluster, options):
     for pid_file in sorted((cluster.directory / "pids").glob("*.pid")):
         pids_by_role[pid_file.name.split("-")[0]].append(pid_file.read_text().split()[0])
     server_pids = [pid for pids in pids_by_role.values() for pid in pids]
+    storage_nodes = cluster.find_nodes("storage")
     cpu_samples, thread_samples, usages = [], [], []
     # A long run's report exceeds a pipe's capacity, and would block while stderr is being read.
     with tempfile.TemporaryFile() as report_file:
@@ -125,7 +132,7 @@ def run_onsale(cluster, options):
         for line in generators[0].stderr:
             sys.stderr.write(line)
             if len(cpu_samples) == 1:
-                usages.append(read_usage(cluster.directory, server_pids))
+                usages.append(read_usage(cluster.directory, server_pids, storage_nodes))
             if line.strip() in ("measurement started", "auditing"):
                 cpu_samples.append(read_cpu_micros(pids_by_role))
                 thread_samples.append(read_thread_micros(pids_by_role))
@@ -155,6 +162,9 @@ def print_timeline(seconds):
 def print_usage(usages):
     print_series("peak resident MiB", [usage.resident_bytes / 2**20 for usage in usages], max)
     print_series("peak disk MiB", [usage.disk_bytes / 2**20 for usage in usages], max)
+    for title, field in (("disk writes", "written_bytes"), ("of them checkpoints", "upload_bytes")):
+        totals = [getattr(usage, field) / 1e6 for usage in usages]
+        print_series(f"{title}, MB/s", [end - start for start, end in zip(totals, totals[1:])], statistics.mean)
     print(f"{min(usage.free_bytes for usage in usages) / 1e9:.0f} GB of disk left")
 
 
