@@ -11,10 +11,7 @@ import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
  */
 record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBudget budget) {
   /** The intervals after its start at which a checkpoint should be complete. */
-  static final double DEADLINE_INTERVALS = 0.85;
-
-  /** On small disks an early trim matters more than an even load. */
-  private static final double SMALL_DISK_DEADLINE_INTERVALS = 0.5;
+  static final double DEADLINE_INTERVALS = 0.95;
 
   /** The rest of the capacity covers late checkpoints, their files and the trim's granularity. */
   private static final double PLANNED_CAPACITY_SHARE = 0.45;
@@ -32,8 +29,7 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
     // Small data is cheap to checkpoint, so its restart need not replay as much.
     double logBytes =
         Math.min(settings.maxReplayBytes() / (1 + DEADLINE_INTERVALS), 2.0 * checkpointBytes);
-    double diskBytes =
-        PLANNED_CAPACITY_SHARE * budget.capacityBytes() / (1 + SMALL_DISK_DEADLINE_INTERVALS);
+    double diskBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes() / (1 + DEADLINE_INTERVALS);
     return new CheckpointPace(
         Math.max(logBytes, (double) settings.minLogBytes()),
         Math.max(diskBytes, settings.minLogBytes() / 16.0),
@@ -45,14 +41,6 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
     return Math.max(
         (to.logBytes() - from.logBytes()) / intervalLogBytes,
         countDiskBytes(from, to) / intervalDiskBytes);
-  }
-
-  double getDeadlineIntervals() {
-    // The longer deadline needs room for as much more log.
-    boolean hasRoom =
-        (1 + DEADLINE_INTERVALS) * intervalLogBytes
-            <= (1 + SMALL_DISK_DEADLINE_INTERVALS) * intervalDiskBytes;
-    return hasRoom ? DEADLINE_INTERVALS : SMALL_DISK_DEADLINE_INTERVALS;
   }
 
   boolean isLimitedByDisks() {

@@ -406,7 +406,7 @@ final class CheckpointScheduler {
     long nowNanos = environment.getNanoTime();
     LogPoint now = getAppliedPoint();
     double remainingIntervals =
-        pace.getDeadlineIntervals()
+        CheckpointPace.DEADLINE_INTERVALS
             - pace.countIntervals(catalog.getNewestTables().getStart(), now);
     boolean isAwaited = currentEvictor.get().isUrgent() || diskPressure.getSlowdownPercent() > 0;
     boolean isPaced = remainingIntervals > 0 && !isUrgent() && !isAwaited;
