@@ -26,7 +26,7 @@ The runs marked * used a copy of the build with other `CheckpointSettings`, most
    With four stripes of 256 MiB, a file of 169 MiB made its stripe full, and each new checkpoint only moved it to another. The controls recovered: 5,000 partitions, and the earlier checkpoints in the log.
    Every stripe now reserves twice the largest file, and the repeated test passed. That cluster now takes 57 MB in one partition, where it took 199 MB with the earlier checkpoints.
 2. **`status` did not name a file without any copy** after a restart of all nodes. It reported that no reader serves, and that the stripe is being repaired. A reader that cannot read an index never sends the list of live files,
-   so the storage nodes miss nothing. Only the readers' logs name the file. It is the [known issue](../../docs/known-issues.md) `lost-file-is-not-in-status`.
+   so the storage nodes miss nothing. Only the readers' logs named the file. Readers now report it in their heartbeats, and `status` names it.
 3. **An added stripe did not end a full disk.** Each new node replaced a full member, and the replaced nodes counted as full although they were almost empty, because their reserve follows the present stripe count.
    So the stripe was not formed before the test ended, a minute later. In another run it was formed after a restart of all nodes. The earlier checkpoints had the same outage. It is the known issue `added-stripe-waits-on-full-disks`.
 

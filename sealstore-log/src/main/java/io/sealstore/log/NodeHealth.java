@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.LayoutHealth;
 import io.sealstore.protocol.log.ReaderHealth;
 import io.sealstore.protocol.log.SequencerHealth;
 import io.sealstore.protocol.log.StorageHealth;
+import io.sealstore.protocol.log.StoredFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -99,6 +100,9 @@ public final class NodeHealth {
   /** Reader: the buckets that it holds. */
   public BucketRange readerBuckets = BucketRange.NONE;
 
+  /** Reader: some checkpoint files that it needs, and that no storage node returns. */
+  public List<StoredFile> missingFiles = List.of();
+
   /** Gateway: whether its requests complete, and how fast. */
   public GatewayState gateway = GatewayState.INITIAL;
 
@@ -183,7 +187,8 @@ public final class NodeHealth {
             isReaderServing,
             isMemoryFull,
             hasIncompleteRestore,
-            readerBuckets),
+            readerBuckets,
+            missingFiles),
         isDiskStalled(),
         wallClockMillis,
         gateway,

@@ -148,6 +148,23 @@ class FileServiceScenarioTest {
     assertThat(cluster.isFullyReplicated()).isFalse();
   }
 
+  @Test
+  void namesLostFileAfterRestartOfAllNodes() {
+    startCluster(/* stripeCount= */ 1, /* spareCount= */ 0);
+    commitAndTrim();
+    String name = cluster.getFileOracle().getName(cluster.getFileOracle().getLiveFiles().get(0));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().removeFile(name::equals));
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    cluster.pollUntil(
+        "the status names the file",
+        () ->
+            cluster.fetchStatus().stream()
+                .flatMap(status -> status.problems().stream())
+                .anyMatch(problem -> problem.cause().contains(name)));
+  }
+
   private void injectFault(DiskFault fault, SimulatedNode node, SimulatedDirectory oldDisk) {
     SimulatedDirectory directory = node.getDirectory();
     for (StoredFile file : cluster.getFileOracle().getLiveFiles()) {

@@ -54,7 +54,11 @@ class RemedyScenarioTest {
     var client = new SteadyClient(cluster, Duration.ofMillis(500));
     stageFaults();
 
-    for (int count = 0; count < MAX_REMEDY_COUNT && !fetchProblemsLater().isEmpty(); count++) {
+    // A started node first rejoins its group, and only then can a cut link of it be noticed.
+    for (int count = 0;
+        count < MAX_REMEDY_COUNT
+            && !(fetchProblemsLater().isEmpty() && fetchProblemsLater().isEmpty());
+        count++) {
       var _ = fetchProblems().stream().anyMatch(this::tryRunRemedy);
     }
 

@@ -1,5 +1,6 @@
 package io.sealstore.log.disk;
 
+import io.sealstore.protocol.log.StoredFile;
 import java.io.IOException;
 import java.util.List;
 
@@ -49,4 +50,14 @@ public interface Directory {
    * @throws OutOfSpaceException after which the file may hold a part of that space
    */
   void allocateFile(String name, long sizeBytes) throws IOException;
+
+  static String formatStoredFileName(StoredFile file) {
+    return STORED_FILE_PREFIX
+        + String.join(
+            "-",
+            Long.toString(file.uploadOffset()),
+            Integer.toString(file.stripeIndex()),
+            Long.toString(file.sizeBytes()),
+            file.hash().toString());
+  }
 }

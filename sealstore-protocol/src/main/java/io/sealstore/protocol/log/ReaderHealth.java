@@ -1,6 +1,8 @@
 package io.sealstore.protocol.log;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.Since;
+import java.util.List;
 
 /**
  * What a reader reports in a heartbeat.
@@ -14,6 +16,7 @@ import io.sealstore.protocol.BucketRange;
  * @param isMemoryFull whether its records exceed its memory limit
  * @param hasIncompleteRestore whether the restore of a backup has begun and not finished
  * @param readerBuckets the buckets that it holds
+ * @param missingFiles some checkpoint files that it needs, and that no storage node returns
  */
 public record ReaderHealth(
     long appliedOffset,
@@ -23,9 +26,10 @@ public record ReaderHealth(
     boolean isReaderServing,
     boolean isMemoryFull,
     boolean hasIncompleteRestore,
-    BucketRange readerBuckets) {
+    BucketRange readerBuckets,
+    @Since(value = 5, isIgnorable = true) List<StoredFile> missingFiles) {
   static final ReaderHealth UNKNOWN =
-      new ReaderHealth(0, 0, 0, 0, false, false, false, BucketRange.NONE);
+      new ReaderHealth(0, 0, 0, 0, false, false, false, BucketRange.NONE, List.of());
 
   /** Returns whether it can carry its shard alone. One that still loads serves reads slowly. */
   public boolean isLoaded() {
@@ -41,6 +45,7 @@ public record ReaderHealth(
         isNowServing,
         isMemoryFull,
         hasIncompleteRestore,
-        readerBuckets);
+        readerBuckets,
+        missingFiles);
   }
 }

@@ -66,9 +66,11 @@ final class Scenario {
         seed, createSpec(stripeCount, spareCount, CheckpointSettings.DEFAULT), script);
   }
 
-  /** Checkpoints are due at once and take several batches, so that their records are fuzzy. */
+  /** Checkpoints are paced over several batches, so that their records are fuzzy. */
   static Trace recordCheckpointTrace(long seed) {
-    var checkpoints = new CheckpointSettings(1, 1, 64, 1, Duration.ofSeconds(1).toNanos(), 0);
+    var checkpoints =
+        new CheckpointSettings(
+            /* minLogBytes= */ 600, 1, 64, 1, Duration.ofSeconds(1).toNanos(), 0);
     return recordTrace(
         seed,
         createSpec(1, 0, checkpoints),

@@ -3,12 +3,16 @@ package io.sealstore.simulator.fuzz;
 import com.github.luben.zstd.Zstd;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.transaction.checkpoint.Anchors;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
+import io.sealstore.transaction.file.BlockIndex;
+import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +29,6 @@ import java.util.stream.IntStream;
  */
 final class CheckpointDecoders {
   private static final int MAX_BLOCK_COUNT = 40;
-  private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
 
   private record Block(StoredFile file, int position, int frameBytes, byte[] plain) {}
 
@@ -59,8 +62,15 @@ final class CheckpointDecoders {
       byte[] part = Arrays.copyOfRange(input, 1, input.length);
       if (index == BLOCKS.size()) {
         anchor = part;
-      } else if (!Arrays.equals(part, BLOCKS.get(index).plain())) {
-        contentsByFile.put(BLOCKS.get(index).file(), replaceBlock(BLOCKS.get(index), part));
+      } else {
+        Block block = BLOCKS.get(index);
+        anchor =
+            Anchors.replaceFiles(
+                ANCHOR,
+                file ->
+                    file.stored().equals(block.file())
+                        ? replaceBlock(file, block, part, contentsByFile)
+                        : file);
       }
     }
     Replayer replayer = EntryDecoders.createReplayer();
@@ -88,20 +98,38 @@ final class CheckpointDecoders {
     return Arrays.copyOfRange(contents, (int) position, (int) position + sizeBytes);
   }
 
-  /** A higher level makes the frame smaller, and a skippable frame fills the rest. */
-  private static byte[] replaceBlock(Block block, byte[] plain) {
-    byte[] frame = Zstd.compress(plain, /* level= */ 9);
-    int paddingBytes = block.frameBytes() - frame.length - 2 * Integer.BYTES;
-    if (paddingBytes < 0) {
-      throw new MalformedDataException("frameBytes=" + frame.length + " does not fit");
+  /**
+   * Returns the file with {@code plain} as the contents of {@code block}, which may be its index.
+   */
+  private static CheckpointFile replaceBlock(
+      CheckpointFile file, Block block, byte[] plain, Map<StoredFile, byte[]> contentsByFile) {
+    byte[] contents = Samples.INSTANCE.uploads.getContents(file.stored());
+    int indexPosition = contents.length - file.indexBytes();
+    byte[] frame = Zstd.compress(plain);
+    var output = new ByteArrayOutputStream();
+    output.write(contents, 0, block.position());
+    byte[] indexFrame = frame;
+    if (block.position() < indexPosition) {
+      int blockEnd = block.position() + block.frameBytes();
+      output.writeBytes(frame);
+      output.write(contents, blockEnd, indexPosition - blockEnd);
+      BlockIndex index =
+          BlockIndex.decodeIndex(
+              file, Arrays.copyOfRange(contents, indexPosition, contents.length));
+      long[] endPositions =
+          Arrays.stream(index.endPositions())
+              .map(end -> end < blockEnd ? end : end + frame.length - block.frameBytes())
+              .toArray();
+      indexFrame =
+          Zstd.compress(
+              RecordCodec.encode(
+                  new BlockIndex(index.keys(), endPositions, index.bucketDigests())));
     }
-    byte[] contents = Samples.INSTANCE.uploads.getContents(block.file()).clone();
-    Entries.wrap(contents)
-        .position(block.position())
-        .put(frame)
-        .putInt(SKIPPABLE_FRAME_MAGIC)
-        .putInt(paddingBytes);
-    return contents;
+    output.writeBytes(indexFrame);
+    StoredFile old = file.stored();
+    var stored = new StoredFile(old.uploadOffset(), old.stripeIndex(), output.size(), old.hash());
+    contentsByFile.put(stored, output.toByteArray());
+    return new CheckpointFile(stored, file.buckets(), indexFrame.length, file.plainBytes());
   }
 
   private static List<Block> listBlocks(StoredFile file) {

@@ -170,6 +170,9 @@ final class CheckpointScheduler {
         removeWriter(writer);
       }
     }
+    if (manifest.holdsTables()) {
+      creditBytes = 0; // What a late checkpoint has left would start the next one with a burst.
+    }
     for (Share share : shares) {
       if (manifest.holdsTables() || (!isOwn && share.buckets.overlaps(covered))) {
         share.dueNanos = environment.getNanoTime();

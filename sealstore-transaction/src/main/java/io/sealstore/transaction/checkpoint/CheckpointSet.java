@@ -133,6 +133,7 @@ public final class CheckpointSet {
       }
       try {
         scan.runStep(STEP_BYTES).emitRecords(store.getRestoreSink());
+        store.flushWrites(); // The store decodes a key only when it applies the write.
       } catch (IndexOutOfBoundsException | IllegalArgumentException | BufferUnderflowException e) {
         throw new MalformedDataException("a block of a checkpoint file is invalid: " + e, e);
       }

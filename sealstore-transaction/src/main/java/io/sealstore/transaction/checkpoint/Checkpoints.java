@@ -98,10 +98,12 @@ public final class Checkpoints implements PartitionSource {
         new EntryPipeline(
             context, fetcher, settings.stepBytes(), this::loadFiles, this::abortRestore);
     Worker compressor = environment.createWorker("compressor");
+    var missingFiles = new MissingFiles(environment, health);
     this.layerFetcher =
         new LayerFetcher(
             environment,
             new FileReader(context),
+            missingFiles,
             settings.stepBytes(),
             /* lookupWorker= */ environment.createWorker("loader"),
             /* scanWorker= */ compressor);
@@ -136,6 +138,7 @@ public final class Checkpoints implements PartitionSource {
         Timing.POLL_INTERVAL_NANOS,
         () -> {
           checkMemory();
+          missingFiles.updateHealth();
           runChecks();
         });
   }

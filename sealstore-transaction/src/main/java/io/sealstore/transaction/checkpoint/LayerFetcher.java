@@ -51,6 +51,7 @@ final class LayerFetcher {
   private record Lane(Worker worker, RangeReader reader) {}
 
   private final int stepBytes;
+  private final MissingFiles missingFiles;
   private final Lane lookupLane;
   private final Lane scanLane;
   private final Map<CheckpointFile, BlockIndex> indexesByFile = new HashMap<>();
@@ -61,10 +62,12 @@ final class LayerFetcher {
   LayerFetcher(
       Environment environment,
       FileReader reader,
+      MissingFiles missingFiles,
       int stepBytes,
       Worker lookupWorker,
       Worker scanWorker) {
     this.stepBytes = stepBytes;
+    this.missingFiles = missingFiles;
     long laneBytes = (long) READS_PER_LANE * STEPS_PER_READ * stepBytes;
     this.lookupLane = new Lane(lookupWorker, new RangeReader(environment, reader, laneBytes));
     this.scanLane = new Lane(scanWorker, new RangeReader(environment, reader, laneBytes));
@@ -320,6 +323,7 @@ final class LayerFetcher {
     private void reportMissingFile(FileRange range) {
       if (!isEnded) {
         LOG.warn("No storage node returns file={}", range.file());
+        missingFiles.recordFailure(range.file());
         cancel();
         onMissing.run();
       }

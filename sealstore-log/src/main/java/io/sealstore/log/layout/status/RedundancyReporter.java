@@ -2,6 +2,7 @@ package io.sealstore.log.layout.status;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.RecoveryQuorum;
 import io.sealstore.log.layout.detection.LagDetector;
@@ -57,6 +58,7 @@ final class RedundancyReporter {
       Group stripe = layout.stripes().get(index);
       addMissingEntry(index, stripe, problems);
       addMissingFiles(index, stripe, problems);
+      addUnreadableFiles(index, stripe, problems);
       findGroupProblem("Stripe " + index, Role.STORAGE, stripe, isRefused).ifPresent(problems::add);
     }
     Problem.findToleranceMismatch(cluster.getTopology().tolerance(), layout)
@@ -91,6 +93,26 @@ final class RedundancyReporter {
               "Every member of stripe %s lacks a stored file, and finds no intact copy."
                   .formatted(stripeIndex),
               "It is copied from a former member that is up and holds it. If there is none: "
+                  + RecoveryQuorum.LOST_DISKS_REMEDY));
+    }
+  }
+
+  /** Without a reader that has replayed the log, the members do not know what they lack. */
+  private void addUnreadableFiles(int stripeIndex, Group stripe, List<Problem> problems) {
+    List<String> names =
+        cluster.getTopology().getNodeIds(Role.READER).stream()
+            .filter(monitor::isUp)
+            .flatMap(nodeId -> monitor.getHealth(nodeId).reader().missingFiles().stream())
+            .filter(file -> file.stripeIndex() == stripeIndex)
+            .map(Directory::formatStoredFileName)
+            .distinct()
+            .toList();
+    if (!names.isEmpty() && stripe.getNodeIds().stream().allMatch(monitor::isUp)) {
+      problems.add(
+          new Problem(
+              "No member of stripe %s returns the checkpoint files=%s to the readers."
+                  .formatted(stripeIndex, names),
+              "Check the links from the readers to these members, and start former members. If no disk holds the files: "
                   + RecoveryQuorum.LOST_DISKS_REMEDY));
     }
   }

@@ -44,13 +44,7 @@ public record PagedFile(StoredFile file, int pageBytes) {
   }
 
   public String getName() {
-    return Directory.STORED_FILE_PREFIX
-        + String.join(
-            "-",
-            Long.toString(file.uploadOffset()),
-            Integer.toString(file.stripeIndex()),
-            Long.toString(file.sizeBytes()),
-            file.hash().toString());
+    return Directory.formatStoredFileName(file);
   }
 
   long getDiskBytes() {
