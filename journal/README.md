@@ -14,6 +14,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Checking log time and deadline keys](decisions/checking-log-time.md)
 - [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [Readers evict whole partitions](decisions/eviction.md)
+- [One deadline for every checkpoint](decisions/checkpoint-pace.md)
 - [Checkpoints, trim and restore](decisions/checkpoints.md)
 - [The client's core](decisions/client-core.md)
 - [The cost of the clients](decisions/client-cost.md)

@@ -6,3 +6,5 @@
 
 **Cause.** On small disks a checkpoint is written in half of its interval, so that the trim comes early. Slices of equal age also reach their rewrite together.
 With more space, a checkpoint now takes 85% of its interval, which still leaves a pause.
+
+**Since then,** [one deadline for all disks](../../decisions/checkpoint-pace.md) has lowered the peak to 2.0 to 3.4 times the mean.
