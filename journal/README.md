@@ -72,6 +72,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [The read barrier, and when to skip it](decisions/read-barrier.md)
 - [Reads beside the barrier](decisions/read-path.md)
 - [Which replica serves a read](decisions/reader-selection.md)
+- [A reader's start under peak load](decisions/reader-start.md)
 - [Reader state: an off-heap multi-version store](decisions/reader-state.md)
 - [A reader's threads](decisions/reader-threads.md)
 - [Reconfiguration](decisions/reconfiguration.md)

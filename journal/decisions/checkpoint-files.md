@@ -60,9 +60,7 @@ One run of `scripts/benchmark restart` with the first version, at 40M records an
 
 On separate machines, with three shards of 14M records and the load still running, the first commit came 39 s after all nodes were killed.
 The rate then stayed at 10 to 25% until the records were loaded, 65 to 100 s after replay began. One returning reader caused 30 s of refusals. The audit passed.
-**This is open, and not profiled.** The suspects are that 32 lookups share two threads with only four scans, and that each step of a scan waits for a saturated event loop.
-
-A run at 120M records did not end within its time limit, for an unknown reason.
+A run at 120M records did not end within its time limit. [A reader's start under peak load](reader-start.md) has the causes of all three, and the later results.
 
 ## Wrong guesses
 
