@@ -34,6 +34,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Time and expiry](decisions/expiry.md): **superseded** by [Log time: replay decides expiry](decisions/log-time.md)
 - [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Failure detection](decisions/failure-detection.md): **superseded** in part by [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
+- [What expiring holds and idempotent payments cost](decisions/cost-of-expiry.md)
 - [Fairness on hot keys](decisions/fairness.md)
 - [A retry on the write that it lost to](decisions/first-change.md)
 - [Thousands of HTTP feed subscribers](decisions/feed-subscribers.md)
