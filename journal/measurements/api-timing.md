@@ -172,7 +172,10 @@ Each workload was measured for only 1 to 3 s on servers that were still compilin
 Over the 101 rows of `bench-api`, the geometric mean of the median latencies is 0.81 times that of 0.3.0. Three rows are over 10% slower: a put if a value matches (2.8 to 3.9 ms),
 the deletion of 100 keys by prefix (35 to 46 ms) and a shuffled load of 30,000 records (392 to 456 ms). The short commands took 0.63 to 0.83 s before, and 0.68 to 0.96 s now.
 
-**Open.** `contended` is a fifth slower. It was not profiled.
+**The gap of `contended` did not reproduce.** With 14 s of warm-up and 6 s of measurement, on a quiet machine and 1,024 connections, 0.3.0 committed 51,800, 62,400 and 55,000 a second, and feb95f25 62,800, 62,900 and 64,300.
+A hot increment took 6.0 to 7.1 ms from its read to its commit, and now 5.3 to 5.4. The runs above were probably too short. Why their rates were higher was not traced.
+
+On an overloaded machine, 32 Python processes on one key made 13 and 16 commits a second on 0.3.0, and now 18 and 34. Every process committed, and no call failed. That is too noisy to show more than the absence of a collapse.
 
 **HTTP scans are not slower once they are compiled.** The two versions ran side by side, each with one gateway and one reader, and `wrk` scanned 100 records per request.
 
