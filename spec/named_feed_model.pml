@@ -39,7 +39,7 @@ inline append_part_or_record() {
   pendingPartAt[endOffset] = (partOf[endOffset] == 0 -> endOffset : 0)
 }
 
-/* The counter starts at an earlier snapshot, because a record cannot name its own position. */
+/* The counter starts at an earlier position, because a record cannot name its own position. */
 inline create_feed(snapshot) {
   endOffset < MAX_OFFSET && promisedPosition == 0 && 0 < snapshot && snapshot <= endOffset;
   append_entry();

@@ -114,6 +114,17 @@ class NamedFeedTest {
     try (var cluster = ProcessCluster.startCluster(restoreDirectory, /* tolerance= */ 0);
         var client = cluster.connectClient()) {
       cluster.runSubcommand("restore", "--from", directory.resolve("backup")).assertSuccess();
+      // A deployment script repeats the creation, which must not skip the lost changes.
+      Object[] creation = {
+        "feed",
+        "create",
+        "sales",
+        "--table=sale",
+        "--partition-prefix=eu/",
+        "--config",
+        cluster.getClusterFile()
+      };
+      CommandResult.runCommand(creation).assertSuccess();
       JsonNode status = cluster.fetchStatus();
       assertThat(status.at("/namedFeeds/feeds/0/partitionPrefix").asString()).isEqualTo("eu/");
       assertThat(status.get("problems").toString()).contains("feed=sales is overtaken");

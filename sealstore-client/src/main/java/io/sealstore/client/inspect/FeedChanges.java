@@ -25,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
 public final class FeedChanges {
   private static final int MAX_FEED_COUNT = 256;
 
+  /** A record cannot name its own position, so a new feed has this one, below every commit. */
+  private static final long UNSTARTED_POSITION = 1;
+
   /** An overload may be the reason for the change. */
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withPriority(Priority.HIGH);
@@ -39,18 +42,29 @@ public final class FeedChanges {
       AsyncSealstoreClient client, FeedDefinition definition) {
     Key counterName = FeedKeys.createCounterName(definition);
     return client
-        .fetchLatestPosition(OPTIONS)
-        .thenCompose(start ->
-            client.runTransaction(
-                OPTIONS,
-                transaction ->
-                    transaction
-                        .scan(ScanQuery.ofPartition(FeedKeys.PARTITION).withLimit(MAX_FEED_COUNT))
-                        .thenApply(page ->
-                            addFeed(transaction, page.records(), definition, counterName, start))))
-        // A reader that had not replayed the creation may have trimmed beyond the start.
-        .thenCompose(result ->
-            client.acknowledgeFeed(OPTIONS, definition, result.value().orElse(result.position())));
+        .runTransaction(
+            OPTIONS,
+            transaction ->
+                transaction
+                    .scan(ScanQuery.ofPartition(FeedKeys.PARTITION).withLimit(MAX_FEED_COUNT))
+                    .thenApply(
+                        page -> addFeed(transaction, page.records(), definition, counterName)))
+        .thenCompose(
+            result -> startFeed(client, definition, result.value().orElse(result.position())));
+  }
+
+  /**
+   * Moves an unstarted feed to {@code creation}, the version of its record. A started one keeps its
+   * position, because a restore raises that version above changes that the feed has not delivered.
+   */
+  private static CompletableFuture<StoredFeed> startFeed(
+      AsyncSealstoreClient client, FeedDefinition definition, Position creation) {
+    return client
+        .fetchFeed(OPTIONS, definition.name())
+        .thenCompose(feed ->
+            feed.position().value() == UNSTARTED_POSITION
+                ? client.acknowledgeFeed(OPTIONS, definition, creation)
+                : CompletableFuture.completedFuture(feed));
   }
 
   /** Fails with {@link IllegalArgumentException} if there is no such feed. */
@@ -79,8 +93,7 @@ public final class FeedChanges {
       AsyncTransaction transaction,
       List<VersionedRecord> records,
       FeedDefinition definition,
-      Key counterName,
-      Position start) {
+      Key counterName) {
     Key recordKey = FeedKeys.createRecordKey(definition.name());
     for (VersionedRecord record : records) {
       if (record.key().equals(recordKey)) {
@@ -94,7 +107,8 @@ public final class FeedChanges {
     }
     Limits.checkLimit("feedCount", records.size() + 1L, MAX_FEED_COUNT);
     transaction.put(recordKey, counterName.getSortKeyBytes());
-    transaction.addToCounter(counterName, start.value(), start.value(), start.value());
+    transaction.addToCounter(
+        counterName, UNSTARTED_POSITION, UNSTARTED_POSITION, UNSTARTED_POSITION);
     return Optional.empty();
   }
 }
