@@ -14,3 +14,6 @@ So `ffbfa087`, the fix of [spare-keeps-deleted-value](spare-keeps-deleted-value.
 Erasing with one checkpoint would need a copy of each partly trimmed file. That was not built: it adds a second way to move acknowledged records, and up to 64 MiB of writes to every trim.
 
 **Tests.** In `ErasureScenarioTest`, `erasesValueFromSpareThatLeftDuringRepair` and `erasesValueByTwoCheckpointsWithoutRestart`.
+
+**With a named feed,** the first `--erase` left the value on all three replicas in one of two runs, and exited with 0 and a `trimPosition` above the delete. The feed had acknowledged the delete, but not the checkpoints, so neither trim reached the end of the file.
+The command now waits after each checkpoint until the nodes have trimmed its request, and lists those that miss either trim. `CheckpointFilesTest.erasesLogFilesOnceFeedAcknowledges` tests that.

@@ -1,7 +1,7 @@
 package io.sealstore.cli;
 
 import io.sealstore.Position;
-import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
+import io.sealstore.tools.admin.CheckpointResult;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.TrimReport;
 import io.sealstore.transport.security.Access;
@@ -38,18 +38,17 @@ final class CheckpointCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
-      if (shouldErase) {
-        var _ = admin.runCheckpoint(timeout);
-      }
-      CheckpointReply reply = admin.runCheckpoint(timeout);
-      long trimOffset = reply.trimOffset();
-      TrimReport report = TrimReport.fetchReport(admin, trimOffset);
+      CheckpointResult result =
+          shouldErase
+              ? CheckpointResult.eraseValues(admin, timeout)
+              : CheckpointResult.runCheckpoint(admin, timeout);
+      TrimReport report = result.report();
       List<String> nodeIds = report.untrimmedNodeIds();
-      String text = "Checkpointed, and trimmed the log below offset " + trimOffset + ".";
-      if (!reply.feedNames().isEmpty()) {
+      String text = "Checkpointed, and trimmed the log below offset " + result.trimOffset() + ".";
+      if (!result.feedNames().isEmpty()) {
         text +=
             " The feeds=%s hold the log above it, so values that were deleted there are not erased."
-                .formatted(reply.feedNames());
+                .formatted(result.feedNames());
       }
       if (!nodeIds.isEmpty()) {
         text +=
@@ -58,11 +57,11 @@ final class CheckpointCommand implements Callable<Integer> {
       output.printResult(
           Map.of(
               "trimPosition",
-              Position.pack(trimOffset, 0),
+              Position.pack(result.trimOffset(), 0),
               "untrimmedNodes",
               nodeIds,
               "holdingFeeds",
-              reply.feedNames()),
+              result.feedNames()),
           text);
       return report.hasUntrimmedReplica() ? UNTRIMMED_REPLICA_EXIT_CODE : ExitCode.OK;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.client.NamedFeed;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalTopology;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -139,6 +141,37 @@ class CheckpointFilesTest {
         .allMatch(file -> file.getFileName().toString().matches(".*\\.(log|free)"));
     assertThat(report.get("untrimmedNodes")).isEmpty();
     assertContentsAfterRestart();
+  }
+
+  /** The feed has acknowledged the delete, but holds later entries of the same log file. */
+  @Test
+  void erasesLogFilesOnceFeedAcknowledges() throws Exception {
+    cluster = ProcessCluster.startCluster(directory.resolve("source"), /* tolerance= */ 0);
+    CommandResult.runCommand("feed", "create", "audit", "--config", cluster.getClusterFile())
+        .assertSuccess();
+    byte[] marker = new byte[16];
+    new Random(3).nextBytes(marker);
+    Key key = Key.of("customer", "erased");
+    try (var client = cluster.connectClient()) {
+      NamedFeed feed = client.openNamedFeed("audit");
+      client.commitConditionally(Map.of(), writes -> writes.put(key, marker));
+      client.commitConditionally(Map.of(), writes -> writes.delete(key));
+      feed.acknowledge(client.fetchLatestPosition());
+      assertThat(findFiles(marker)).isNotEmpty();
+
+      var erasure =
+          new FutureTask<>(() -> cluster.runSubcommand("checkpoint", "--erase", "--json"));
+      Thread.startVirtualThread(erasure);
+      while (!erasure.isDone()) {
+        feed.readPage();
+        feed.acknowledge();
+      }
+
+      JsonNode report = erasure.get().parseJson();
+      assertThat(report.get("holdingFeeds")).isEmpty();
+      assertThat(report.get("untrimmedNodes")).isEmpty();
+    }
+    assertThat(findFiles(marker)).allMatch(file -> file.toString().endsWith(".free"));
   }
 
   @Test

@@ -27,7 +27,7 @@ class AdminClientTest {
           .addMessageHandler(
               CheckpointRequest.class,
               (sender, request) ->
-                  sender.send(new CheckpointReply(request.requestId(), 7, List.of())));
+                  sender.send(new CheckpointReply(request.requestId(), 7, List.of(), 6)));
       var addresses =
           Map.of("silent", silent.listen(ANY_PORT), "healthy", healthy.listen(ANY_PORT));
 
@@ -63,7 +63,7 @@ class AdminClientTest {
           .addMessageHandler(
               CheckpointRequest.class,
               (sender, request) ->
-                  sender.send(new CheckpointReply(request.requestId(), 7, List.of())));
+                  sender.send(new CheckpointReply(request.requestId(), 7, List.of(), 6)));
       var addresses =
           Map.of("node", InetSocketAddress.createUnresolved("db", node.listen(ANY_PORT).getPort()));
 

@@ -211,12 +211,15 @@ public sealed interface AdminMessage extends Message {
   record CheckpointRequest(long requestId) implements AdminMessage {}
 
   /**
-   * Every named storage node has trimmed below {@code trimOffset}. That is past the request, unless
-   * the feeds with {@code feedNames} hold the log.
+   * Every named storage node has trimmed below {@code trimOffset}. That is past the entry at {@code
+   * requestOffset}, unless the feeds with {@code feedNames} hold the log.
    */
   @WireId(201)
   record CheckpointReply(
-      long requestId, long trimOffset, @Since(value = 5, isIgnorable = true) List<String> feedNames)
+      long requestId,
+      long trimOffset,
+      @Since(value = 5, isIgnorable = true) List<String> feedNames,
+      @Since(value = 5, isIgnorable = true) long requestOffset)
       implements AdminMessage {}
 
   /** Asks a reader about the named feeds. It fails unless it serves. */

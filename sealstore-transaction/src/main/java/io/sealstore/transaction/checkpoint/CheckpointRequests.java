@@ -82,7 +82,8 @@ final class CheckpointRequests {
             new CheckpointReply(
                 request.requestId,
                 trimOffset,
-                request.offset < trimOffset ? List.of() : hold.feedNames()));
+                request.offset < trimOffset ? List.of() : hold.feedNames(),
+                request.offset));
       } else if (!request.isAppendStarted && appender.getPendingCount() < MAX_REQUEST_COUNT) {
         request.isAppendStarted = true;
         appender.startAppend(
