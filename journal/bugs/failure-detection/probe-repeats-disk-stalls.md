@@ -1,6 +1,6 @@
 # probe-repeats-disk-stalls
 
-**Found by** an independent tester (a model) of the log. **Fixed.**
+**Found by** an independent tester (a model) of the log. **Partly fixed.**
 
 **How it showed.** A slow spare with all roles and fsyncs of 6 s failed `/ready` 14 times in about 160 s, against 4 times on `2405f8d8`, in one run each. No commit failed, and the epochs were equal.
 
@@ -10,4 +10,4 @@
 
 **Fix.** The probe writes a file of its own in the background queue, which counts for slowness but never as a stall. The state file's rewrite of every 60 s can still stall, as before the regression.
 
-**Test.** `SlowSpareScenarioTest.reportsNoStallForProbeOfSlowIdleSpare`. Its predecessor demanded no stall at all in 30 minutes of random durations, which the periodic rewrite meets only in some seeds.
+**Test.** `SlowSpareScenarioTest.reportsNoStallForProbeOfSlowIdleSpare`. `reportsNoStallOfSlowIdleSpare` demands no stall at all, and is expected to fail. Its tasks have a fixed duration, because random ones stall only in some seeds.

@@ -1,6 +1,6 @@
 # spare-keeps-deleted-value
 
-**Found by** an independent tester (a model) of the operator's tools, once in four runs. A second one reproduced it. **Fixed.** The fix below left two cases, which [`checkpoint --erase`](interrupted-repair-keeps-deleted-value.md) closes.
+**Found by** an independent tester (a model) of the operator's tools, once in four runs. A second one reproduced it. **Partly fixed.** The fix below left two cases, which [`checkpoint --erase`](interrupted-repair-keeps-deleted-value.md) closes.
 
 **How it showed.** After the manual's steps for erasure, `restart` and then `checkpoint`, a deleted value was still in a storage node's log file, although `untrimmedNodes` was empty.
 
@@ -20,7 +20,7 @@ A slow start of the next node is enough to make it join. The first guess, from r
 **What remained.** A replica whose repair overlaps the checkpoint stores both in one file. `restart` returns only after the repair, so that takes a further failure, and a second `checkpoint` deletes the file if the repair has been completed.
 `checkpoint` does not wait for repairs, because on full disks a repair waits for its trim. A rewrite of partly trimmed files was not attempted.
 
-**Tests.** `ErasureScenarioTest`.
+**Tests.** `ErasureScenarioTest`, in which `erasesValueFromReplicaThatIsRepairedDuringCheckpoint` is expected to fail.
 
 ## Errors of the text
 

@@ -61,6 +61,18 @@ class SlowSpareScenarioTest {
     assertThat(cluster.getLayout().epoch()).isEqualTo(epoch);
   }
 
+  @Test
+  @ExpectedToFail(value = "probe-repeats-disk-stalls", withExceptions = AssertionError.class)
+  void reportsNoStallOfSlowIdleSpare() {
+    replaceSlowReplica();
+    slowNode.setDiskTaskDuration(Duration.ofSeconds(12));
+
+    boolean hasStalled =
+        cluster.tryPollUntil(() -> slowNode.getHealth().isDiskStalled(), Duration.ofMinutes(30));
+
+    assertThat(hasStalled).as("hasStalled").isFalse();
+  }
+
   /** Each task counts as a stall, but only the periodic rewrite of the state may report one. */
   @Test
   void reportsNoStallForProbeOfSlowIdleSpare() {
