@@ -54,11 +54,7 @@ class RemedyScenarioTest {
     var client = new SteadyClient(cluster, Duration.ofMillis(500));
     stageFaults();
 
-    // A started node first rejoins its group, and only then can a cut link of it be noticed.
-    for (int count = 0;
-        count < MAX_REMEDY_COUNT
-            && !(fetchProblemsLater().isEmpty() && fetchProblemsLater().isEmpty());
-        count++) {
+    for (int count = 0; count < MAX_REMEDY_COUNT && !staysWithoutProblems(); count++) {
       var _ = fetchProblems().stream().anyMatch(this::tryRunRemedy);
     }
 
@@ -267,6 +263,11 @@ class RemedyScenarioTest {
         .results()
         .flatMap(match -> Stream.of(match.group(1).split(",? ")))
         .toList();
+  }
+
+  /** A started node first rejoins its group, and only then can a cut link of it be noticed. */
+  private boolean staysWithoutProblems() {
+    return Stream.generate(this::fetchProblemsLater).limit(2).allMatch(List::isEmpty);
   }
 
   /** Leaves time for the automatic reactions, and for the detection of a cut link. */
