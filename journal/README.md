@@ -91,6 +91,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [The simulator](decisions/simulator.md)
 - [Slow machines](decisions/slow-machines.md): **superseded** in part by [Failure detection as one mechanism](decisions/failure-detection-as-one-mechanism.md)
 - [Socket I/O and batch policies](decisions/socket-io.md)
+- [A warm standby](decisions/standby.md)
 - [The ahead-of-time cache of a node](decisions/startup-cache.md)
 - [Where a replica's CPU goes](decisions/storage-cpu.md)
 - [Telling damage from a torn write](decisions/storage-damage.md)
@@ -118,6 +119,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
 - [The full on-sale of 0.4.0 on separate machines](measurements/separate-machines-0.4.0.md)
 - [A trial of permissions, quotas and the TypeScript client](measurements/access-and-typescript-trial.md)
+- [A trial of the standby](measurements/standby-trial.md)
 - [Attacks on the checkpoint files](measurements/attacks-on-checkpoint-files.md)
 - [Histories with log time, and `reset-time` under faults](measurements/histories-with-log-time.md)
 - [Bounds and state counts of the models](measurements/model-bounds.md)

@@ -34,14 +34,20 @@ final class BootstrapCommand implements Callable<Integer> {
       description = "Refuse all transactions until 'restore' has finished.")
   boolean isForRestore;
 
+  @Option(
+      names = "--for-standby",
+      description = "Create a cluster that refuses all transactions, for 'standby start'.")
+  boolean isForStandby;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
-      admin.bootstrapCluster(Duration.ofSeconds(timeoutSeconds), isForRestore);
-      if (isForRestore) {
+      admin.bootstrapCluster(Duration.ofSeconds(timeoutSeconds), isForRestore, isForStandby);
+      if (isForRestore || isForStandby) {
         output.printResult(
             Map.of("bootstrapped", true, "available", false),
-            "The cluster is bootstrapped, and awaits 'sealstore restore'.");
+            "The cluster is bootstrapped, and awaits 'sealstore %s'."
+                .formatted(isForRestore ? "restore" : "standby start"));
         return ExitCode.OK;
       }
       List<String> problems = admin.waitForOutageProblems(SERVING_TIMEOUT);

@@ -7,11 +7,9 @@ import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -75,7 +73,7 @@ final class ChaosCommand implements Callable<Integer> {
             workloadOptions.createSettings(),
             onsaleRate,
             bindIntervalMicros);
-    Path directory = createDirectory();
+    Path directory = Directories.createEmptyDirectory(requestedDirectory, "sealstore-chaos-");
     var cluster = new LocalCluster(directory);
     cluster.stopNodesAtExit(/* shouldDeleteDirectory= */ false);
     var run = new ChaosRun(directory, settings, System.err::println);
@@ -107,15 +105,4 @@ final class ChaosCommand implements Callable<Integer> {
   }
 
   /** The run destroys data, so it never uses a directory that holds any. */
-  private Path createDirectory() throws IOException {
-    if (requestedDirectory == null) {
-      return Directories.createTemporaryDirectory("sealstore-chaos-");
-    }
-    try (Stream<Path> files = Files.list(Files.createDirectories(requestedDirectory))) {
-      if (files.findAny().isPresent()) {
-        throw new IllegalArgumentException("dir=" + requestedDirectory + " is not empty");
-      }
-    }
-    return requestedDirectory;
-  }
 }

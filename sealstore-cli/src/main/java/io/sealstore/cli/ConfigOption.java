@@ -7,6 +7,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -30,6 +31,12 @@ final class ConfigOption extends ClusterFileOption {
   @Option(names = "--insecure", description = INSECURE_DESCRIPTION)
   boolean isInsecureAllowed;
 
+  @Option(
+      names = "--standby-config",
+      paramLabel = "FILE",
+      description = "The other cluster of a pair, so that transactions follow the primary.")
+  @Nullable Path standbyFile;
+
   @Spec(Spec.Target.MIXEE)
   @Nullable CommandSpec command;
 
@@ -50,7 +57,13 @@ final class ConfigOption extends ClusterFileOption {
 
   /** The default identity is the one that is named after {@code requiredAccess}. */
   ClientConfig loadClientConfig(Access requiredAccess) {
-    ClientConfig config = ClientConfig.load(clusterFile).withInsecureAllowed(isInsecureAllowed);
+    ClientConfig config = loadClientConfig(clusterFile, requiredAccess);
+    return standbyFile == null ? config : config.withStandby(ClientConfig.load(standbyFile));
+  }
+
+  /** Applies these options to another cluster file. */
+  ClientConfig loadClientConfig(Path file, Access requiredAccess) {
+    ClientConfig config = ClientConfig.load(file).withInsecureAllowed(isInsecureAllowed);
     config = config.withIdentity(identityName == null ? requiredAccess.toString() : identityName);
     if (requiredAccess == Access.ADMIN && identityName != null) {
       checkAdminAccess(config.toClusterAddresses().credentials());

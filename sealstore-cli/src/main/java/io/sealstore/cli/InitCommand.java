@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,12 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--insecure", description = "Create no credentials: no TLS, no authentication.")
   boolean isInsecure;
 
+  @Option(
+      names = "--authority-of",
+      paramLabel = "FILE",
+      description = "Share the certificate authority of this cluster file, as a standby must.")
+  @Nullable Path authorityClusterFile;
+
   @Mixin OutputOption output;
 
   @Override
@@ -59,6 +66,9 @@ final class InitCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "file=" + directory.resolve(name) + " exists, and init overwrites nothing");
       }
+    }
+    if (authorityClusterFile != null) {
+      new CredentialIssuer(clusterFile, config).copyAuthority(authorityClusterFile);
     }
     DurableFiles.createPublicDirectories(directory);
     if (config.usesTls()) {

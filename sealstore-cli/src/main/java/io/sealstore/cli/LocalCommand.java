@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -53,6 +54,17 @@ final class LocalCommand {
             "Create a cluster that refuses all transactions until 'restore' has finished.")
     boolean isForRestore;
 
+    @Option(
+        names = "--for-standby",
+        description = "Create a cluster that refuses all transactions, for 'standby start'.")
+    boolean isForStandby;
+
+    @Option(
+        names = "--authority-of",
+        paramLabel = "FILE",
+        description = "Share the certificate authority of this cluster file, as a standby must.")
+    @Nullable Path authorityClusterFile;
+
     @Mixin OutputOption output;
 
     @Override
@@ -62,16 +74,18 @@ final class LocalCommand {
           cluster.readTopology().orElseGet(() -> LocalTopology.createDefault(shape.getTolerance()));
       cluster.setWarmUpEnabled(isWarmUpEnabled);
       cluster.setForRestore(isForRestore);
-      cluster.startNodes(shape.applyTo(defaults), isTlsRequired, System.err::println);
+      cluster.setForStandby(isForStandby);
+      cluster.setAuthorityClusterFile(authorityClusterFile);
+      cluster.startNodes(
+          shape.applyTo(defaults),
+          isTlsRequired || authorityClusterFile != null,
+          System.err::println);
       if (isWarmUpEnabled) {
         cluster.waitUntilWarm();
       }
       String clusterFile = cluster.getClusterFile().toString();
       Map<String, String> result = new TreeMap<>(Map.of("config", clusterFile));
-      String text =
-          (cluster.awaitsRestore() ? "The cluster awaits a restore" : "The cluster is serving")
-              + ": --config "
-              + clusterFile;
+      String text = describeState(cluster) + ": --config " + clusterFile;
       String statusPageUrl = cluster.fetchStatusPageUrl();
       if (statusPageUrl != null) {
         result.put("statusPageUrl", statusPageUrl);
@@ -79,6 +93,15 @@ final class LocalCommand {
       }
       output.printResult(result, text);
       return ExitCode.OK;
+    }
+
+    private static String describeState(LocalCluster cluster) throws IOException {
+      if (cluster.awaitsRestore()) {
+        return "The cluster awaits a restore";
+      }
+      return cluster.isPrimary()
+          ? "The cluster is serving"
+          : "The cluster runs, and is not the primary";
     }
   }
 

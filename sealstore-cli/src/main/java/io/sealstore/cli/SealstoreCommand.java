@@ -56,6 +56,7 @@ public final class SealstoreCommand implements IVersionProvider {
           OperationCommands.RestartCommand.class,
           OperationCommands.DeclareLostCommand.class,
           UpgradeCommand.class,
+          StandbyCommand.class,
           OperationCommands.AcceptLossCommand.class,
           ResetTimeCommand.class,
           RecordCommands.Get.class,

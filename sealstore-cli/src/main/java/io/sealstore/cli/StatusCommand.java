@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -45,12 +46,24 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
+  private static void addPairing(StringJoiner lines, StatusReport.@Nullable Pairing pairing) {
+    if (pairing != null && pairing.peer() != null) {
+      lines.add(
+          "Mode:              %s in term %d, paired with %s"
+              .formatted(pairing.mode(), pairing.term(), pairing.peer()));
+      if (pairing.lagMillis() != null) {
+        lines.add("Lag:               " + pairing.lagMillis() + " ms");
+      }
+    }
+  }
+
   private static String formatReport(StatusReport report) {
     var lines = new StringJoiner("\n");
     lines.add("Healthy:           " + (report.isHealthy() ? "yes" : "NO"));
     lines.add("Available:         " + (report.available() ? "yes" : "NO"));
     lines.add("Fully replicated:  " + (report.fullyReplicated() ? "yes" : "NO"));
     if (report.epoch() > 0) {
+      addPairing(lines, report.replication());
       lines.add("Epoch:             " + report.epoch());
       lines.add("Cluster version:   " + report.clusterVersion());
       lines.add("Sequencer:         " + report.sequencer());

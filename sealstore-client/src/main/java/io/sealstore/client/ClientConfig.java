@@ -9,6 +9,7 @@ import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,15 @@ public final class ClientConfig {
   private record AddressSource(List<Address> addresses, @Nullable Path credentialsDirectory)
       implements Source {}
 
+  /** Distinguishes the gateways of the second cluster, whose nodes can have the same ids. */
+  static final String STANDBY_PREFIX = "standby/";
+
   private final Source source;
   private final String identityName;
   private final boolean isInsecureAllowed;
   private final @Nullable String preferredGatewayId;
   private final @Nullable String site;
+  private final @Nullable Source standby;
 
   /**
    * Selects {@code cluster}, whose relative paths refer to {@code clusterFile}.
@@ -49,6 +54,7 @@ public final class ClientConfig {
         identityName,
         isInsecureAllowed,
         preferredGatewayId,
+        null,
         null);
   }
 
@@ -57,13 +63,15 @@ public final class ClientConfig {
       String identityName,
       boolean isInsecureAllowed,
       @Nullable String preferredGatewayId,
-      @Nullable String site) {
+      @Nullable String site,
+      @Nullable Source standby) {
     ClusterConfig.checkIdentifier("identity", identityName);
     this.source = source;
     this.identityName = identityName;
     this.isInsecureAllowed = isInsecureAllowed;
     this.preferredGatewayId = preferredGatewayId;
     this.site = site;
+    this.standby = standby;
   }
 
   /**
@@ -96,12 +104,12 @@ public final class ClientConfig {
 
   /** Returns a copy that authenticates with the file {@code name.pem}. */
   public ClientConfig withIdentity(String name) {
-    return new ClientConfig(source, name, isInsecureAllowed, preferredGatewayId, site);
+    return new ClientConfig(source, name, isInsecureAllowed, preferredGatewayId, site, standby);
   }
 
   /** Returns a copy that does, or does not, connect without TLS to other machines. */
   public ClientConfig withInsecureAllowed(boolean isAllowed) {
-    return new ClientConfig(source, identityName, isAllowed, preferredGatewayId, site);
+    return new ClientConfig(source, identityName, isAllowed, preferredGatewayId, site, standby);
   }
 
   /**
@@ -116,7 +124,7 @@ public final class ClientConfig {
       throw new IllegalArgumentException(
           "node=" + gateway + " is not among gateways=" + gatewayIds);
     }
-    return new ClientConfig(source, identityName, isInsecureAllowed, gateway, site);
+    return new ClientConfig(source, identityName, isInsecureAllowed, gateway, site, standby);
   }
 
   /**
@@ -127,7 +135,17 @@ public final class ClientConfig {
     if (name.isEmpty() || cluster().toTopology().getNodeIds(Role.GATEWAY, name).isEmpty()) {
       throw new IllegalArgumentException("site=" + name + " has no gateway in the cluster file");
     }
-    return new ClientConfig(source, identityName, isInsecureAllowed, preferredGatewayId, name);
+    return new ClientConfig(
+        source, identityName, isInsecureAllowed, preferredGatewayId, name, standby);
+  }
+
+  /**
+   * Returns a copy that also uses the gateways of {@code other}, the standby or the primary of this
+   * cluster. Connections follow the primary, and use this configuration's credentials for both.
+   */
+  public ClientConfig withStandby(ClientConfig other) {
+    return new ClientConfig(
+        source, identityName, isInsecureAllowed, preferredGatewayId, site, other.source);
   }
 
   /** Returns the name of the identity's file without {@code .pem}. */
@@ -156,7 +174,12 @@ public final class ClientConfig {
    */
   public ClientConfig reloadCluster() {
     return new ClientConfig(
-        loadFile(clusterFile()), identityName, isInsecureAllowed, preferredGatewayId, site);
+        loadFile(clusterFile()),
+        identityName,
+        isInsecureAllowed,
+        preferredGatewayId,
+        site,
+        standby);
   }
 
   /**
@@ -197,6 +220,43 @@ public final class ClientConfig {
         cluster.clusterId(), cluster.toSocketAddresses(), loadCredentials(directory));
   }
 
+  /** Like {@link #toClusterAddresses}, with the nodes of both clusters of a pair. */
+  ClusterAddresses toGatewayAddresses() {
+    ClusterAddresses first = toClusterAddresses();
+    ClientConfig other = findStandby();
+    if (other == null) {
+      return first;
+    }
+    ClusterAddresses second = other.toClusterAddresses();
+    if ((first.credentials() == null) != (second.credentials() == null)) {
+      throw new IllegalArgumentException("only one of a cluster and its standby uses TLS");
+    }
+    var addresses = new LinkedHashMap<>(first.addressesByNodeId());
+    addresses.putAll(addStandbyPrefix(second.addressesByNodeId()));
+    return new ClusterAddresses(
+        first.clusterId(),
+        addresses,
+        first.credentials(),
+        /* delegator= */ null,
+        second.clusterId());
+  }
+
+  @Nullable ClientConfig findStandby() {
+    return standby == null
+        ? null
+        : new ClientConfig(standby, identityName, isInsecureAllowed, null, null, null);
+  }
+
+  static List<String> addStandbyPrefix(List<String> nodeIds) {
+    return nodeIds.stream().map(id -> STANDBY_PREFIX + id).toList();
+  }
+
+  static Map<String, InetSocketAddress> addStandbyPrefix(Map<String, InetSocketAddress> addresses) {
+    var result = new LinkedHashMap<String, InetSocketAddress>();
+    addresses.forEach((id, address) -> result.put(STANDBY_PREFIX + id, address));
+    return result;
+  }
+
   boolean hasClusterFile() {
     return source instanceof FileSource;
   }
@@ -215,9 +275,16 @@ public final class ClientConfig {
   }
 
   List<String> listGatewayIds() {
-    return source instanceof AddressSource gateways
-        ? List.copyOf(indexAddresses(gateways).keySet())
-        : cluster().toTopology().getNodeIds(Role.GATEWAY);
+    List<String> gatewayIds =
+        new ArrayList<>(
+            source instanceof AddressSource gateways
+                ? indexAddresses(gateways).keySet()
+                : cluster().toTopology().getNodeIds(Role.GATEWAY));
+    ClientConfig other = findStandby();
+    if (other != null) {
+      gatewayIds.addAll(addStandbyPrefix(other.listGatewayIds()));
+    }
+    return gatewayIds;
   }
 
   /** The time is read first, so that a change during the load counts as a later one. */
@@ -227,7 +294,7 @@ public final class ClientConfig {
   }
 
   private static ClientConfig createDefault(Source source) {
-    return new ClientConfig(source, Access.READ_WRITE.toString(), false, null, null);
+    return new ClientConfig(source, Access.READ_WRITE.toString(), false, null, null, null);
   }
 
   private static List<Address> parseAddresses(String text) {

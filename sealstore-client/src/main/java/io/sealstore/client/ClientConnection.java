@@ -55,6 +55,7 @@ public final class ClientConnection implements AutoCloseable {
       long logId) {
     var thread = new ClientThread(eventLoop, addresses, config.listGatewayIds());
     thread.setLogId(logId);
+    thread.stopWaitingForPrimary();
     return thread.createConnection(0, gatewayId);
   }
 

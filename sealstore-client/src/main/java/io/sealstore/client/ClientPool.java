@@ -19,10 +19,10 @@ public final class ClientPool implements AutoCloseable {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int firstGatewayIndex;
   private final @Nullable String preferredGatewayId;
-  private final @Nullable ClusterFileWatcher watcher;
+  private final List<ClusterFileWatcher> watchers = new ArrayList<>();
 
   private ClientPool(ClientConfig config, int threadCount) {
-    ClusterAddresses addresses = config.toClusterAddresses();
+    ClusterAddresses addresses = config.toGatewayAddresses();
     List<String> gatewayIds = config.listGatewayIds();
     firstGatewayIndex = ThreadLocalRandom.current().nextInt(gatewayIds.size());
     preferredGatewayId = config.getPreferredGatewayId();
@@ -33,7 +33,15 @@ public final class ClientPool implements AutoCloseable {
     if (config.getSite() != null) {
       updater.accept(config.cluster());
     }
-    watcher = config.hasClusterFile() ? new ClusterFileWatcher(config, updater) : null;
+    if (config.hasClusterFile()) {
+      watchers.add(new ClusterFileWatcher(config, updater));
+    }
+    ClientConfig standby = config.findStandby();
+    if (standby != null && standby.hasClusterFile()) {
+      watchers.add(
+          new ClusterFileWatcher(
+              standby, cluster -> threads.forEach(thread -> thread.updateStandby(cluster))));
+    }
   }
 
   /** Returns a pool with {@code threadCount} daemon threads and no connections. */
@@ -62,9 +70,7 @@ public final class ClientPool implements AutoCloseable {
   @Override
   public void close() {
     BlockingCalls.checkThread();
-    if (watcher != null) {
-      watcher.close();
-    }
+    watchers.forEach(ClusterFileWatcher::close);
     threads.forEach(ClientThread::close);
     EventLoops.shutDownGroup(group).awaitUninterruptibly();
   }

@@ -14,6 +14,7 @@ import io.sealstore.transport.NetworkHost;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +27,22 @@ final class ClientThread implements ClientHost {
   private final NetworkHost host;
   private final ClientCore core;
   private final boolean knowsNodeIds;
+  private final boolean hasTwoClusters;
+
+  // The ids of each cluster's gateways. Only the event loop uses them.
+  private List<String> firstGatewayIds;
+  private List<String> secondGatewayIds;
+
+  private volatile boolean waitsForPrimary = true;
 
   ClientThread(EventLoop eventLoop, ClusterAddresses addresses, List<String> gatewayIds) {
     this.eventLoop = eventLoop;
     this.knowsNodeIds = addresses.knowsIds();
+    this.hasTwoClusters = addresses.secondClusterId() != null;
+    this.firstGatewayIds =
+        gatewayIds.stream().filter(id -> !id.startsWith(ClientConfig.STANDBY_PREFIX)).toList();
+    this.secondGatewayIds =
+        gatewayIds.stream().filter(id -> id.startsWith(ClientConfig.STANDBY_PREFIX)).toList();
     this.host = new NetworkHost(eventLoop, NetworkHost.CLIENT_NODE_ID, addresses);
     this.core = new ClientCore(host.getEnvironment(), this, gatewayIds);
     var unused =
@@ -51,11 +64,35 @@ final class ClientThread implements ClientHost {
   void updateCluster(ClusterConfig cluster, @Nullable String site) {
     host.execute(() -> {
       host.updateAddresses(cluster.toSocketAddresses());
-      core.setGatewayIds(cluster.toTopology().getNodeIds(Role.GATEWAY));
+      firstGatewayIds = cluster.toTopology().getNodeIds(Role.GATEWAY);
+      updateGatewayIds();
       if (site != null) {
         core.setLocalGatewayIds(cluster.toTopology().getNodeIds(Role.GATEWAY, site));
       }
     });
+  }
+
+  void updateStandby(ClusterConfig cluster) {
+    host.execute(() -> {
+      host.updateAddresses(ClientConfig.addStandbyPrefix(cluster.toSocketAddresses()));
+      secondGatewayIds =
+          ClientConfig.addStandbyPrefix(cluster.toTopology().getNodeIds(Role.GATEWAY));
+      updateGatewayIds();
+    });
+  }
+
+  private void updateGatewayIds() {
+    core.setGatewayIds(Stream.concat(firstGatewayIds.stream(), secondGatewayIds.stream()).toList());
+  }
+
+  /** For a server of one cluster, whose own clients can turn to the other. */
+  void stopWaitingForPrimary() {
+    waitsForPrimary = false;
+  }
+
+  @Override
+  public boolean waitsForPrimary() {
+    return waitsForPrimary;
   }
 
   /** Must precede the first request. */
@@ -103,7 +140,11 @@ final class ClientThread implements ClientHost {
     if (knowsNodeIds) {
       return pong;
     }
-    int weight = GatewayWeight.findWeight(pong.weights(), NetworkHost.getRemoteNodeId(sender));
+    String nodeId = NetworkHost.getRemoteNodeId(sender);
+    int weight =
+        hasTwoClusters
+            ? GatewayWeight.findPrimaryWeight(pong.weights(), nodeId)
+            : GatewayWeight.findWeight(pong.weights(), nodeId);
     return new Pong(
         pong.requestId(), List.of(new GatewayWeight(NetworkHost.getConfiguredId(sender), weight)));
   }

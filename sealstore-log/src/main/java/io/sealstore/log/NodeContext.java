@@ -34,6 +34,11 @@ public record NodeContext(
         0, getTopology().getNodeIds(Role.GATEWAY).indexOf(environment.getSelf().nodeId()));
   }
 
+  /** Returns whether this node may serve more than stale reads, as far as it knows (rule 19). */
+  public boolean isPrimary() {
+    return layouts.getLayout().isPrimary() && !health.isSuperseded;
+  }
+
   /** Returns the current topology. A role that keeps a part of it must listen for changes. */
   public Topology getTopology() {
     return topologies.getTopology();

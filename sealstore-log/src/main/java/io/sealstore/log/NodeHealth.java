@@ -5,6 +5,7 @@ import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.GatewayState;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.LayoutHealth;
+import io.sealstore.protocol.log.MirrorHealth;
 import io.sealstore.protocol.log.ReaderHealth;
 import io.sealstore.protocol.log.SequencerHealth;
 import io.sealstore.protocol.log.StorageHealth;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** What the roles of one node report to the controllers in its heartbeats. */
 public final class NodeHealth {
@@ -39,6 +41,12 @@ public final class NodeHealth {
 
   /** Sequencer or standby: its median round trip to f+1 replicas. */
   public long quorumLatencyNanos = SequencerHealth.UNKNOWN_LATENCY_NANOS;
+
+  /** Sequencer of a standby: the state of its copy. */
+  public Supplier<MirrorHealth> mirror = () -> MirrorHealth.NONE;
+
+  /** Gateway: whether a client has shown it a later term than its layout's. Heartbeats omit it. */
+  public boolean isSuperseded;
 
   /** The CPU time of the event loop, when called on it. Heartbeats omit it. */
   public LongSupplier loopCpuNanos = () -> 0;
@@ -167,7 +175,7 @@ public final class NodeHealth {
   public Health createSnapshot() {
     return new Health(
         new LayoutHealth(storedEpoch, isLayoutDiskFull),
-        new SequencerHealth(nextOffset, watermark, quorumLatencyNanos),
+        new SequencerHealth(nextOffset, watermark, quorumLatencyNanos, mirror.get()),
         new StorageHealth(
             isStorageReady,
             sealedEpoch,

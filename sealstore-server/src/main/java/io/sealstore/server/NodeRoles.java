@@ -18,6 +18,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.server.access.SettingsService;
 import io.sealstore.server.identity.LogGuard;
 import io.sealstore.server.recovery.RequestGate;
+import io.sealstore.server.recovery.StandbyGate;
 import io.sealstore.server.recovery.WitnessService;
 import io.sealstore.transaction.checkpoint.EntryValidator;
 import io.sealstore.transaction.format.BatchMerger;
@@ -28,6 +29,7 @@ import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.reservation.ReservationQueue;
 import io.sealstore.transaction.sequencer.ConflictFilter;
 import io.sealstore.transaction.sequencer.HotKeys;
+import io.sealstore.transaction.standby.PeerService;
 
 /** Starts the roles of one incarnation, for the server and the simulator alike. */
 public final class NodeRoles {
@@ -90,13 +92,18 @@ public final class NodeRoles {
   private static Reader createReader(NodeContext context, NodeSettings settings) {
     var reader = new Reader(context, settings.reader());
     TableSizeService.addHandler(context, reader);
+    StandbyGate.guardCommands(context);
     return reader;
   }
 
   private static Gateway createGateway(NodeContext context, LogGuard guard, NodeSettings settings) {
     var gateway = new Gateway(context, settings.gateway());
     guard.setGatewayBarrier(gateway.getBarrier());
-    var _ = new RequestGate(context, new WitnessService(context, gateway.getBarrier()));
+    var _ =
+        new RequestGate(
+            context,
+            new WitnessService(context, gateway.getBarrier()),
+            new StandbyGate(context, gateway));
     gateway.addDuplicateFilter();
     SettingsService.addHandler(context, gateway.getRouter());
     return gateway;
@@ -117,7 +124,11 @@ public final class NodeRoles {
     ReplayFormat format = settings.reader().replayFormat();
     var hotKeys = new HotKeys(context.environment());
     var reservations = new ReservationQueue(context.environment());
-    return new Sequencer(
-        context, () -> new ConflictFilter(context.environment(), format, hotKeys, reservations));
+    var sequencer =
+        new Sequencer(
+            context,
+            () -> new ConflictFilter(context.environment(), format, hotKeys, reservations));
+    var _ = new PeerService(context, sequencer);
+    return sequencer;
   }
 }

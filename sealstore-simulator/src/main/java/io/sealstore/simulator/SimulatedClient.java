@@ -5,13 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.connection.ClientHost;
+import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.Transmission;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** A process on a host of its own that runs the production client. */
 public final class SimulatedClient {
@@ -25,6 +31,9 @@ public final class SimulatedClient {
   private final AsyncSealstoreClient api;
 
   SimulatedClient(Simulation simulation, Host host, List<String> gatewayIds, int gatewayIndex) {
+    host.markAsClient();
+    boolean hasTwoClusters = gatewayIds.getLast().startsWith(SimulatedNetwork.PEER_PREFIX);
+    Map<Peer, String> gatewayIdsByPeer = new HashMap<>();
     this.id = host.getId();
     this.process =
         host.startProcess(failure ->
@@ -34,7 +43,21 @@ public final class SimulatedClient {
         new ClientHost() {
           @Override
           public Peer createPeer(String gatewayId) {
-            return process.createPeer(gatewayId);
+            Peer peer = process.createPeer(gatewayId);
+            gatewayIdsByPeer.put(peer, gatewayId);
+            return peer;
+          }
+
+          @Override
+          public Pong translatePong(Peer sender, Pong pong) {
+            if (!hasTwoClusters) {
+              return pong;
+            }
+            String gatewayId = Objects.requireNonNull(gatewayIdsByPeer.get(sender));
+            int weight =
+                GatewayWeight.findPrimaryWeight(
+                    pong.weights(), gatewayId.replace(SimulatedNetwork.PEER_PREFIX, ""));
+            return new Pong(pong.requestId(), List.of(new GatewayWeight(gatewayId, weight)));
           }
 
           @Override

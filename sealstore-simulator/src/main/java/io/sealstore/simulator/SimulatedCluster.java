@@ -22,6 +22,7 @@ import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.Transmission;
 import io.sealstore.simulator.runtime.ValueFormat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +49,11 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** The oracles of one log. */
   private record Oracles(VerdictOracle verdicts, LogOracle log, ReplyOracle replies) {
-    static Oracles create(Simulation simulation, ClusterSpec spec) {
+    static Oracles create(SimulatedCluster cluster, Simulation simulation, ClusterSpec spec) {
       var verdicts =
           new VerdictOracle(
               simulation, spec.settings().reader().replayFormat(), spec.topology().tolerance());
-      var log = new LogOracle(verdicts::applyDecision);
+      var log = new LogOracle(decision -> cluster.applyDecision(verdicts, decision));
       return new Oracles(verdicts, log, new ReplyOracle(log, verdicts));
     }
   }
@@ -66,13 +68,20 @@ public final class SimulatedCluster implements AutoCloseable {
   private FileOracle fileOracle = new FileOracle(this);
   private @Nullable Long formerLogId;
   private int clientCount;
+  private boolean isForStandby;
+
+  /** The other cluster of a pair. */
+  private @Nullable SimulatedCluster peer;
+
+  /** After a forced failover, the oracles of verdicts and replies cannot follow both histories. */
+  private boolean hasForked;
 
   /** Creates a cluster whose nodes have not been started. */
   public SimulatedCluster(Simulation simulation, ClusterSpec spec) {
     this.simulation = simulation;
     this.spec = spec;
     this.network = new SimulatedNetwork(simulation, spec.networkLatencyNanos());
-    this.oracles = Oracles.create(simulation, spec);
+    this.oracles = Oracles.create(this, simulation, spec);
     network.observeSends(this::observeSend);
     for (var node : spec.topology().nodes()) {
       nodes.put(
@@ -94,6 +103,20 @@ public final class SimulatedCluster implements AutoCloseable {
     return cluster;
   }
 
+  /** Returns a second cluster like this one, not yet started, that is bootstrapped as a standby. */
+  public SimulatedCluster createPeer() {
+    var other = new SimulatedCluster(simulation, spec);
+    other.network.joinNetwork(network);
+    var log = new LogOracle(decision -> other.applyDecision(oracles.verdicts(), decision));
+    other.oracles = new Oracles(oracles.verdicts(), log, oracles.replies());
+    log.setPeer(oracles.log());
+    oracles.log().setPeer(log);
+    other.peer = this;
+    other.isForStandby = true;
+    peer = other;
+    return other;
+  }
+
   /** Starts all nodes, and asks random layout servers to bootstrap until epoch 1 exists. */
   public void startNodes() {
     nodes.values().forEach(SimulatedNode::start);
@@ -110,7 +133,7 @@ public final class SimulatedCluster implements AutoCloseable {
     for (SimulatedNode node : nodes.values()) {
       node.abandonLog(logId, /* isPaused= */ pausedNodes.contains(node));
     }
-    oracles = Oracles.create(simulation, spec);
+    oracles = Oracles.create(this, simulation, spec);
     fileOracle = new FileOracle(this);
   }
 
@@ -188,6 +211,13 @@ public final class SimulatedCluster implements AutoCloseable {
     return spec.topology().getNodeIds(role).stream().map(this::getNode).toList();
   }
 
+  /** Returns whether any reader had a memory limit, also in the other cluster of a pair. */
+  public boolean hasHadMemoryLimit() {
+    return Stream.concat(Stream.of(this), Stream.ofNullable(peer))
+        .flatMap(cluster -> cluster.getNodes().stream())
+        .anyMatch(SimulatedNode::hasHadMemoryLimit);
+  }
+
   public SimulatedNode getSequencer() {
     return getNode(getLayout().sequencer().nodeId());
   }
@@ -199,12 +229,19 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Starts {@code client-0}, {@code client-1} and so on, each at the next gateway. */
   public SimulatedClient connectClient() {
+    return connectClient(/* usesPeer= */ peer != null);
+  }
+
+  /** With {@code usesPeer}, the client also has the gateways of the other cluster of a pair. */
+  public SimulatedClient connectClient(boolean usesPeer) {
+    List<String> gatewayIds = new ArrayList<>(spec.topology().getNodeIds(Role.GATEWAY));
+    if (usesPeer) {
+      spec.topology()
+          .getNodeIds(Role.GATEWAY)
+          .forEach(id -> gatewayIds.add(SimulatedNetwork.PEER_PREFIX + id));
+    }
     int index = clientCount++;
-    return new SimulatedClient(
-        simulation,
-        network.addHost("client-" + index),
-        spec.topology().getNodeIds(Role.GATEWAY),
-        index);
+    return new SimulatedClient(simulation, network.addHost("client-" + index), gatewayIds, index);
   }
 
   /** Withholds every message of {@code type} between hosts until the rule is ended. */
@@ -275,7 +312,8 @@ public final class SimulatedCluster implements AutoCloseable {
   private void requestBootstrap() {
     if (!getLayout().isBootstrapped()) {
       operator.sendRequest(
-          simulation.drawElement(getNodes(Role.LAYOUT)).getId(), BootstrapRequest::new);
+          simulation.drawElement(getNodes(Role.LAYOUT)).getId(),
+          id -> new BootstrapRequest(id, /* isForRestore= */ false, isForStandby));
       simulation.schedule(POLL_INTERVAL.toNanos(), this::requestBootstrap);
     }
   }
@@ -300,7 +338,9 @@ public final class SimulatedCluster implements AutoCloseable {
       return;
     }
     oracles.log().observeMessage(sent.message());
-    oracles.replies().observeMessage(sent.message());
+    if (!hasForked) {
+      oracles.replies().observeMessage(sent.message());
+    }
     fileOracle.observeSend(sent);
     if (sent.message() instanceof Confirm confirm) {
       long errorMillis = network.getHost(sent.senderId()).getWallClockError().toMillis();
@@ -311,7 +351,19 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
+  private void applyDecision(VerdictOracle verdicts, LogOracle.Decision decision) {
+    if (!hasForked) {
+      verdicts.applyDecision(decision);
+    }
+  }
+
   private void observeLayout(Layout layout) {
+    if (peer != null && !layout.getReplication().history().lostRanges().isEmpty()) {
+      for (SimulatedCluster cluster : List.of(this, peer)) {
+        cluster.hasForked = true;
+        cluster.oracles.log().setPeer(null);
+      }
+    }
     if (isFormerLog(layout.logId())) {
       return;
     }
@@ -329,6 +381,9 @@ public final class SimulatedCluster implements AutoCloseable {
                     timeout,
                     description,
                     getLayout().epoch(),
-                    fetchStatus().map(ClusterStatus::problems).orElse(List.of()))));
+                    Stream.concat(Stream.of(this), Stream.ofNullable(peer))
+                        .flatMap(cluster -> cluster.fetchStatus().stream())
+                        .flatMap(status -> status.listAllProblems().stream())
+                        .toList())));
   }
 }

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
+import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.RemoteConnection;
 import io.sealstore.protocol.runtime.Scheduler;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
@@ -70,7 +72,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final ConnectionListener listener = new ConnectionListener(this);
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
 
-  private String clusterId;
+  /** Two for a client of a primary and its standby. An unknown one takes the first that answers. */
+  private final List<String> clusterIds;
+
   private boolean acceptsClients = true;
   private boolean isRunning = true;
   private long nextWarningNanos;
@@ -91,7 +95,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
       EventLoop eventLoop, String nodeId, ClusterAddresses cluster, long maxInboundBufferBytes) {
     this.eventLoop = (SingleThreadEventLoop) eventLoop;
     this.cluster = cluster;
-    this.clusterId = cluster.clusterId();
+    this.clusterIds = new ArrayList<>(cluster.listClusterIds());
     this.addressesByNodeId = new ConcurrentHashMap<>(cluster.addressesByNodeId());
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
     environment.setSecretRandom(SEEDS);
@@ -256,6 +260,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return delayNanos;
   }
 
+  @Override
+  public RemoteConnection connectCluster(RemoteCluster remote) {
+    return new RemoteHost(eventLoop, remote, cluster.credentials());
+  }
+
   /** Returns a peer with a connection of its own, which the caller must disconnect at shutdown. */
   public Peer createPeer(String nodeId) {
     return new OutboundPeer(this, nodeId);
@@ -318,6 +327,8 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   Handshake createHandshake(SocketPeer peer) {
+    String clusterId =
+        clusterIds.size() == 1 ? clusterIds.get(0) : ClusterAddresses.UNKNOWN_CLUSTER_ID;
     return new Handshake(clusterId, environment.getSelf().nodeId(), peer);
   }
 
@@ -330,10 +341,14 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     if (isClient && !acceptsClients) {
       throw new HandshakeException("a client has connected, but this node is not a gateway");
     }
-    if (clusterId.equals(ClusterAddresses.UNKNOWN_CLUSTER_ID)) {
-      clusterId = remoteClusterId;
+    if (clusterIds.contains(remoteClusterId)) {
+      return;
+    }
+    int unknownIndex = clusterIds.indexOf(ClusterAddresses.UNKNOWN_CLUSTER_ID);
+    if (unknownIndex >= 0) {
+      clusterIds.set(unknownIndex, remoteClusterId);
     } else if (!isClient || !remoteClusterId.equals(ClusterAddresses.UNKNOWN_CLUSTER_ID)) {
-      Handshake.checkField("clusterId", remoteClusterId, clusterId);
+      Handshake.checkField("clusterId", remoteClusterId, String.join(" or ", clusterIds));
     }
   }
 

@@ -112,8 +112,9 @@ abstract class SocketPeer implements Peer {
         addMessage(new Delegation(delegator.name(), delegator.access().toString()), version);
       }
     }
-    if (localLogId != host.getEnvironment().getLogId()) {
-      localLogId = host.getEnvironment().getLogId();
+    long logId = translateLogId(host.getEnvironment().getLogId());
+    if (localLogId != logId) {
+      localLogId = logId;
       addMessage(new LogAnnouncement(localLogId), version);
     }
     try {
@@ -236,7 +237,7 @@ abstract class SocketPeer implements Peer {
     } else {
       Refusal refusal = access == Access.NODE && !isClientConnection ? null : checkMessage(message);
       if (refusal == null) {
-        host.deliverMessage(this, remoteLogId, message);
+        host.deliverMessage(this, translateLogId(remoteLogId), message);
         host.batcher.flushIfBatchIsFull();
       } else {
         refuseMessage(message, refusal);
@@ -331,6 +332,10 @@ abstract class SocketPeer implements Peer {
     DirectSocket directSocket = DirectSocket.create(source, reader);
     directSocket.takeOverChannel();
     return directSocket;
+  }
+
+  private long translateLogId(long logId) {
+    return isClientConnection ? host.getEnvironment().translateLogId(logId) : logId;
   }
 
   private void addMessage(Message message, int messageVersion) {

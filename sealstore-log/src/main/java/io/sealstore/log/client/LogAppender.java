@@ -185,6 +185,9 @@ public final class LogAppender {
 
   /** A grant can name any stripe, so a node that does not reach them all must stage. */
   private boolean trySendAppend(WaitingAppend waiting) {
+    if (!context.layouts().getLayout().isPrimary()) {
+      return false;
+    }
     Append append = waiting.append();
     StagingSettings staging = context.staging();
     long slowdownFactor = transferTimeout.getSlowdownFactor();

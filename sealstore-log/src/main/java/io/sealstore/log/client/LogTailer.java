@@ -33,14 +33,14 @@ public final class LogTailer {
   private static final int MAX_FETCH_OFFSETS = 1024;
 
   /** The fetches of each stripe that are in flight. New entries queue behind their replies. */
-  private static final int MAX_FETCH_COUNT = 6;
+  private static final int DEFAULT_MAX_FETCH_COUNT = 6;
 
   /**
    * The replies of each stripe that are requested or buffered ahead of the next offset. The window
    * slides with delivery, so that the link and the listener work at the same time. It is larger
    * than what is in flight, because it waits for one more round trip after a truncated reply.
    */
-  private static final int WINDOW_FETCH_COUNT = 2 * MAX_FETCH_COUNT;
+  private static final int WINDOW_FACTOR = 2;
 
   private static final int MAX_STEP_BYTES = 256 << 10;
   private static final int STEP_BYTES_PER_OFFSET = 64;
@@ -71,6 +71,7 @@ public final class LogTailer {
   private final LongHashSet requestedOffsets = new LongHashSet();
   private final OnDemandTimer nextStepTimer;
   private final OnDemandTimer graceTimer;
+  private int maxFetchCount = DEFAULT_MAX_FETCH_COUNT;
   private boolean isRunning;
   private long nextOffset;
   private long tracedEndOffset;
@@ -106,6 +107,11 @@ public final class LogTailer {
         new OnDemandTimer(environment, () -> overdueEndOffset = endOffsetAtGraceStart);
     environment.addMessageHandler(PushEntry.class, this::handlePushEntry);
     environment.addFlushHandler(FlushStage.LOG_DELIVERY, this::runStep);
+  }
+
+  /** Sets the fetches of each stripe in flight, which must cover a round trip. */
+  public void setMaxFetchCount(int fetchCount) {
+    maxFetchCount = fetchCount;
   }
 
   /** Delivers the log from {@code offset} on. */
@@ -220,14 +226,15 @@ public final class LogTailer {
     int stripeCount = releases.getStripeCount(nextOffset);
     long endOffset = Math.min(overdueEndOffset, releases.getEpochEndOffset(nextOffset));
     long fetchSpan = (long) fetchOffsetCount * stripeCount;
-    long windowEndOffset = Math.min(endOffset, nextOffset + WINDOW_FETCH_COUNT * fetchSpan);
+    long windowEndOffset =
+        Math.min(endOffset, nextOffset + fetchSpan * WINDOW_FACTOR * maxFetchCount);
     nextSearchOffset = nextOffset + fetchSpan / 2;
     for (long offset = nextOffset;
         offset < Math.min(endOffset, nextOffset + stripeCount);
         offset++) {
       int stripeIndex = Layout.getStripeIndex(offset, stripeCount);
       long firstOffset = offset;
-      while (countFetches(stripeIndex) < MAX_FETCH_COUNT) {
+      while (countFetches(stripeIndex) < maxFetchCount) {
         while (firstOffset < windowEndOffset && !isMissing(epoch, firstOffset)) {
           firstOffset += stripeCount;
         }

@@ -1,6 +1,7 @@
 package io.sealstore.log.disk;
 
 import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.Entries;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,17 +26,26 @@ public final class Envelope<T extends Record> {
   private final int version;
   private final DiskOwner owner;
   private final SortedMap<Integer, Function<byte[], T>> decodersByVersion;
+  private final ToIntFunction<T> getCodecVersion;
 
   /** What follows the prefix, encoded by {@link RecordCodec}. */
   public record Body(DiskOwner owner, byte[] value) {}
 
   /** {@code version} must change whenever the components of {@code type} do. */
   public Envelope(Class<T> type, int version, DiskOwner owner) {
-    this(version, owner, new TreeMap<>(Map.of(version, bytes -> RecordCodec.decode(type, bytes))));
+    this(
+        version,
+        owner,
+        new TreeMap<>(Map.of(version, bytes -> RecordCodec.decode(type, bytes))),
+        _ -> VersionRange.FIRST_VERSION);
   }
 
   private Envelope(
-      int version, DiskOwner owner, SortedMap<Integer, Function<byte[], T>> decodersByVersion) {
+      int version,
+      DiskOwner owner,
+      SortedMap<Integer, Function<byte[], T>> decodersByVersion,
+      ToIntFunction<T> getCodecVersion) {
+    this.getCodecVersion = getCodecVersion;
     this.version = version;
     this.owner = owner;
     this.decodersByVersion = decodersByVersion;
@@ -47,7 +59,7 @@ public final class Envelope<T extends Record> {
       int earlierVersion, Class<P> earlierType, Function<P, T> upgrade) {
     var decoders = new TreeMap<>(decodersByVersion);
     decoders.put(earlierVersion, bytes -> upgrade.apply(RecordCodec.decode(earlierType, bytes)));
-    return new Envelope<>(version, owner, decoders);
+    return new Envelope<>(version, owner, decoders, getCodecVersion);
   }
 
   /** Returns an envelope that also decodes the versions from {@code firstVersion} on as its own. */
@@ -56,13 +68,29 @@ public final class Envelope<T extends Record> {
     for (int earlierVersion = firstVersion; earlierVersion < version; earlierVersion++) {
       decoders.put(earlierVersion, decoders.get(version));
     }
-    return new Envelope<>(version, owner, decoders);
+    return new Envelope<>(version, owner, decoders, getCodecVersion);
+  }
+
+  /**
+   * Returns an envelope that stores the values that pass {@code isNeeded} with the components of
+   * {@code clusterVersion}, which is then also the version of the envelope.
+   */
+  public Envelope<T> withClusterVersion(int clusterVersion, Class<T> type, Predicate<T> isNeeded) {
+    var decoders = new TreeMap<>(decodersByVersion);
+    decoders.put(clusterVersion, bytes -> RecordCodec.decode(type, bytes, clusterVersion));
+    return new Envelope<>(
+        version,
+        owner,
+        decoders,
+        value -> isNeeded.test(value) ? clusterVersion : getCodecVersion.applyAsInt(value));
   }
 
   public byte[] encode(T value) {
-    byte[] body = RecordCodec.encode(new Body(owner, RecordCodec.encode(value)));
+    int codecVersion = getCodecVersion.applyAsInt(value);
+    int storedVersion = codecVersion == VersionRange.FIRST_VERSION ? version : codecVersion;
+    byte[] body = RecordCodec.encode(new Body(owner, RecordCodec.encode(value, codecVersion)));
     ByteBuffer output = Entries.wrap(new byte[PREFIX_BYTES + body.length]);
-    output.putInt(0).putInt(body.length).putInt(version).put(body);
+    output.putInt(0).putInt(body.length).putInt(storedVersion).put(body);
     return output.putInt(0, computeChecksum(output.array(), body.length)).array();
   }
 

@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AcceptLossRequest;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
@@ -59,6 +60,16 @@ final class AdminHandler {
               + layout.epoch()
               + ", that awaits no restore. Unless its restore has begun, create it anew with empty data directories.");
     }
+    if (layout.isBootstrapped()
+        && request.isForStandby()
+        && layout.getReplication().mode() != Replication.Mode.STANDBY) {
+      return new BootstrapReply(
+          request.requestId(),
+          BootstrapReply.State.REFUSED,
+          "The cluster has a layout, epoch="
+              + layout.epoch()
+              + ", and is no standby. Create it anew with empty data directories.");
+    }
     if (layout.isBootstrapped()) {
       return new BootstrapReply(
           request.requestId(),
@@ -79,7 +90,7 @@ final class AdminHandler {
           BootstrapReply.State.REFUSED,
           refusal.get().cause() + " " + refusal.get().remedy());
     }
-    cluster.getAmendments().setBootstrapForRestore(request.isForRestore());
+    cluster.getAmendments().setBootstrap(request);
     controller.requestBootstrap();
     return new BootstrapReply(
         request.requestId(), BootstrapReply.State.PENDING, "Deciding epoch 1.");

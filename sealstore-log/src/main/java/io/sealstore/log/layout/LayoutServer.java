@@ -58,6 +58,7 @@ public final class LayoutServer {
         new NodeClassifier(
             context, cluster, monitor, detector, links, history, budget::getCheckpointBytes);
     var diskPressure = new DiskPressureReporter(environment, cluster, monitor, classifier);
+    new ReplicationHandler(environment, cluster);
     new UpgradeFinalizer(environment, cluster, monitor, new TrimLeases(context, cluster));
     var epochLog = new EpochLog(context, cluster, monitor);
     var controller =

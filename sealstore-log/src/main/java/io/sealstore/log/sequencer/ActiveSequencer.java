@@ -19,7 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Grants and releases the offsets of one epoch (rules 1 and 2). */
-final class ActiveSequencer {
+final class ActiveSequencer implements CopyTarget {
   private final NodeContext context;
   private final Layout layout;
   private final WriteBounds writeBounds;
@@ -29,6 +29,7 @@ final class ActiveSequencer {
   private final RoundReplies replies = new RoundReplies();
   private final Binder binder;
   private final Map<Peer, Grantee> grantees = new HashMap<>();
+  private final Grantee mirror = new Grantee(AppendTiming.STORAGE_TIMEOUT.initialNanos(), () -> {});
   private final Counter grantCount;
 
   ActiveSequencer(NodeContext context, Layout layout, GrantFilter filter) {
@@ -54,6 +55,30 @@ final class ActiveSequencer {
 
   void stop() {
     holeFiller.stop();
+  }
+
+  @Override
+  public long getWatermark() {
+    return window.getWatermark();
+  }
+
+  @Override
+  public long getNextOffset() {
+    return window.getNextOffset();
+  }
+
+  @Override
+  public boolean tryAddOffset(boolean isNoOp) {
+    if (window.isFull()) {
+      return false;
+    }
+    long nowNanos = context.environment().getNanoTime();
+    var granted = new GrantedOffset(mirror, _ -> {}, nowNanos, /* entryBytes= */ 0);
+    if (isNoOp) {
+      granted.recordMarkerIssued(nowNanos);
+    }
+    var _ = writeBounds.filterRequest(window.addGrant(granted), new byte[0], /* stampMillis= */ 0);
+    return true;
   }
 
   void handleGrantRequest(Peer sender, GrantRequest request) {

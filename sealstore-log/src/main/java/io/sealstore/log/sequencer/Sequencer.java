@@ -2,6 +2,7 @@ package io.sealstore.log.sequencer;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
@@ -50,6 +51,12 @@ public final class Sequencer {
         FlushStage.RELEASES, () -> runIfActive(ActiveSequencer::flushMessages));
   }
 
+  /** Returns the offsets of the current epoch, if this is the sequencer of a standby. */
+  public @Nullable CopyTarget findCopyTarget() {
+    Replication replication = context.layouts().getLayout().getReplication();
+    return replication.mode() == Replication.Mode.STANDBY && replication.isPaired() ? active : null;
+  }
+
   private void handleLayout(Layout layout) {
     runIfActive(ActiveSequencer::stop);
     boolean isNamed = layout.sequencer().equals(context.environment().getSelf());
@@ -72,6 +79,12 @@ public final class Sequencer {
                 dispatchMessage(epochGetter.applyAsLong(message), handler, sender, message));
   }
 
+  /** Rule 19: only a primary grants offsets. */
+  private boolean isRefusedAppend(Object message) {
+    return !context.layouts().getLayout().isPrimary()
+        && (message instanceof GrantRequest || message instanceof BindRequest);
+  }
+
   /** Drops a message of an old epoch: its sender learns the new layout from the layout servers. */
   private <M> void dispatchMessage(long epoch, EpochHandler<M> handler, Peer sender, M message) {
     long knownEpoch = context.layouts().getLayout().epoch();
@@ -86,7 +99,7 @@ public final class Sequencer {
           .layouts()
           .deferUntilNextLayout(
               payloadBytes, () -> dispatchMessage(epoch, handler, sender, message));
-    } else if (epoch == knownEpoch && active != null) {
+    } else if (epoch == knownEpoch && active != null && !isRefusedAppend(message)) {
       handler.handleMessage(active, sender, message);
     }
   }

@@ -67,6 +67,7 @@ public record ClusterStatus(
    */
   public List<Problem> listAllProblems() {
     List<Problem> allProblems = new ArrayList<>(problems);
+    findMirror().ifPresent(mirror -> allProblems.addAll(mirror.problems()));
     List<String> downIds = selectNodeIds(node -> !node.isUp());
     if (!downIds.isEmpty()) {
       allProblems.add(
@@ -86,6 +87,18 @@ public record ClusterStatus(
               "Unless another problem names them, wait until they have restored their state and caught up."));
     }
     return allProblems;
+  }
+
+  /** Returns what the sequencer of a standby has reported in this epoch. */
+  public Optional<MirrorHealth> findMirror() {
+    return nodes.stream()
+        .filter(node ->
+            node.isUp()
+                && node.epoch() == layout.epoch()
+                && node.member().equals(layout.sequencer()))
+        .map(node -> node.health().sequencer().mirror())
+        .filter(mirror -> layout.getReplication().mode() == Replication.Mode.STANDBY)
+        .findFirst();
   }
 
   private List<String> selectNodeIds(Predicate<NodeStatus> isSelected) {
@@ -147,6 +160,19 @@ public record ClusterStatus(
 
     /** Returns why {@code history} makes the gateways refuse all clients, if it does. */
     public static Optional<Problem> findExclusion(LogHistory history) {
+      if (history.replication().equals(Replication.UNPAIRED_STANDBY)) {
+        return Optional.of(
+            new Problem(
+                "The cluster was bootstrapped as a standby, and has no primary yet.",
+                "Run 'sealstore standby start'."));
+      }
+      if (history.replication().mode() == Replication.Mode.DEPOSED) {
+        return Optional.of(
+            new Problem(
+                "The cluster is deposed, and refuses all transactions: clusterId=%s has become the primary by force."
+                    .formatted(history.replication().peer().clusterId()),
+                "Save its lost commits with 'sealstore standby export-lost'. Then create it anew with 'bootstrap --for-standby', and run 'sealstore standby start'."));
+      }
       if (history.hasLoss()) {
         return Optional.of(
             new Problem(

@@ -15,6 +15,18 @@ public record GatewayWeight(String gatewayId, int weight) {
 
   public static final int FULL = 100;
 
+  /** No node has this id. In a pair, its weight says whether the cluster is the primary. */
+  private static final String PRIMARY_ID = "(primary)";
+
+  public static GatewayWeight ofRole(boolean isPrimary) {
+    return new GatewayWeight(PRIMARY_ID, isPrimary ? FULL : UNAVAILABLE);
+  }
+
+  /** Returns the weight for a client of a pair, which avoids an unpaired cluster too (rule 19). */
+  public static int findPrimaryWeight(List<GatewayWeight> weights, String gatewayId) {
+    return weights.contains(ofRole(true)) ? findWeight(weights, gatewayId) : UNAVAILABLE;
+  }
+
   public static int findWeight(List<GatewayWeight> weights, String gatewayId) {
     for (GatewayWeight entry : weights) {
       if (entry.gatewayId.equals(gatewayId)) {

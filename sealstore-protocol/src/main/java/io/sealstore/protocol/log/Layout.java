@@ -116,6 +116,15 @@ public record Layout(
                 group -> group.members().size() == getQuorumSize() && group.getIndex(member) >= 0);
   }
 
+  public Replication getReplication() {
+    return history.replication();
+  }
+
+  /** Returns whether the sequencer of this epoch grants offsets (rule 19). */
+  public boolean isPrimary() {
+    return history.replication().mode() == Replication.Mode.PRIMARY;
+  }
+
   /** Returns f+1. */
   public int getQuorumSize() {
     return tolerance + 1;
@@ -172,6 +181,22 @@ public record Layout(
         List.copyOf(segments),
         logId,
         history.withAwaitedRestore(false),
+        clusterVersion);
+  }
+
+  /** Returns this proposal with all offsets below {@code offset} trimmed, its epoch's start. */
+  Layout withEmptyLogAt(long offset) {
+    return new Layout(
+        epoch,
+        tolerance,
+        offset,
+        offset,
+        sequencer,
+        layoutServers,
+        stripes,
+        List.of(),
+        logId,
+        history,
         clusterVersion);
   }
 

@@ -1,8 +1,6 @@
 package io.sealstore.protocol.log;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.sealstore.protocol.codec.Since;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,7 +18,8 @@ public record LogHistory(
     long witnessKey,
     Witness lostWitness,
     int acceptedLossCount,
-    boolean awaitsRestore) {
+    boolean awaitsRestore,
+    @Since(5) Replication replication) {
 
   /** They take 2.4 KB, so that a layout server's state with two layouts fits its reserve file. */
   public static final int MAX_TIMELINE_COUNT = 100;
@@ -28,7 +27,8 @@ public record LogHistory(
   /** The key before the first epoch change of this version, and in a status. */
   public static final long NO_KEY = 0;
 
-  public static final LogHistory EMPTY = new LogHistory(List.of(), NO_KEY, Witness.NONE, 0, false);
+  public static final LogHistory EMPTY =
+      new LogHistory(List.of(), NO_KEY, Witness.NONE, 0, false, Replication.NONE);
 
   /**
    * The epochs from a bootstrap, or from a seal that depended on disks that may be old copies,
@@ -88,50 +88,59 @@ public record LogHistory(
         Stream.concat(timelines.stream(), Stream.of(timeline))
             .skip(Math.max(0, timelines.size() + 1 - MAX_TIMELINE_COUNT))
             .toList();
-    return new LogHistory(newTimelines, witnessKey, lostWitness, acceptedLossCount, awaitsRestore);
+    return new LogHistory(
+        newTimelines, witnessKey, lostWitness, acceptedLossCount, awaitsRestore, replication);
   }
 
   public LogHistory withWitnessKey(long key) {
-    return new LogHistory(timelines, key, lostWitness, acceptedLossCount, awaitsRestore);
+    return new LogHistory(
+        timelines, key, lostWitness, acceptedLossCount, awaitsRestore, replication);
   }
 
   public LogHistory withLoss(Witness witness) {
-    return new LogHistory(timelines, witnessKey, witness, acceptedLossCount, awaitsRestore);
+    return new LogHistory(
+        timelines, witnessKey, witness, acceptedLossCount, awaitsRestore, replication);
   }
 
   /** Revokes all witnesses so far. The rollback may have undone earlier acceptances too. */
   public LogHistory withAcceptedLoss() {
     int count = Math.max(acceptedLossCount, lostWitness.acceptedLossCount()) + 1;
-    return new LogHistory(timelines, witnessKey, Witness.NONE, count, awaitsRestore);
+    return new LogHistory(timelines, witnessKey, Witness.NONE, count, awaitsRestore, replication);
   }
 
   public LogHistory withAwaitedRestore(boolean isAwaited) {
-    return new LogHistory(timelines, witnessKey, lostWitness, acceptedLossCount, isAwaited);
+    return new LogHistory(
+        timelines, witnessKey, lostWitness, acceptedLossCount, isAwaited, replication);
+  }
+
+  public LogHistory withReplication(Replication newReplication) {
+    return new LogHistory(
+        timelines, witnessKey, lostWitness, acceptedLossCount, awaitsRestore, newReplication);
+  }
+
+  /** Returns this history for a status, which needs only the access to monitor. */
+  public LogHistory withoutKeys() {
+    return withWitnessKey(NO_KEY)
+        .withReplication(replication.withHistory(replication.history().withTermKey(NO_KEY)));
   }
 
   /** Omits the key. */
   @Override
   public String toString() {
-    return "LogHistory[timelines=%s, lostWitness=%s, acceptedLossCount=%s, awaitsRestore=%s]"
-        .formatted(timelines, lostWitness, acceptedLossCount, awaitsRestore);
+    return "LogHistory[timelines=%s, lostWitness=%s, acceptedLossCount=%s, awaitsRestore=%s, replication=%s]"
+        .formatted(timelines, lostWitness, acceptedLossCount, awaitsRestore, replication);
   }
 
-  /** The input has a fixed size, so a hash of the key and the fields cannot be extended. */
   private Witness signWitness(long logId, Timeline timeline, long offset, int lossCount) {
-    ByteBuffer input =
-        ByteBuffer.allocate(7 * Long.BYTES)
-            .putLong(witnessKey)
-            .putLong(logId)
-            .putLong(timeline.firstEpoch())
-            .putLong(timeline.sequencerIncarnation())
-            .putLong(timeline.startOffset())
-            .putLong(offset)
-            .putLong(lossCount);
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(input.array());
-      return new Witness(logId, timeline, offset, lossCount, ByteBuffer.wrap(digest).getLong());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
+    long signature =
+        Signatures.computeSignature(
+            witnessKey,
+            logId,
+            timeline.firstEpoch(),
+            timeline.sequencerIncarnation(),
+            timeline.startOffset(),
+            offset,
+            lossCount);
+    return new Witness(logId, timeline, offset, lossCount, signature);
   }
 }

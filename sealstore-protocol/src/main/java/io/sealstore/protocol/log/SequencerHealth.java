@@ -2,6 +2,8 @@ package io.sealstore.protocol.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.protocol.codec.Since;
+
 /**
  * What a node with the sequencer role reports in a heartbeat.
  *
@@ -10,11 +12,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param quorumLatencyNanos its median round trip to f+1 replicas, also as a standby, or 0 while it
  *     is a busy sequencer
  */
-public record SequencerHealth(long nextOffset, long watermark, long quorumLatencyNanos) {
+public record SequencerHealth(
+    long nextOffset, long watermark, long quorumLatencyNanos, @Since(5) MirrorHealth mirror) {
   /** The latency of a node that has too few measurements, or that no quorum answers. */
   public static final long UNKNOWN_LATENCY_NANOS = Long.MAX_VALUE;
 
-  static final SequencerHealth UNKNOWN = new SequencerHealth(0, 0, UNKNOWN_LATENCY_NANOS);
+  static final SequencerHealth UNKNOWN =
+      new SequencerHealth(0, 0, UNKNOWN_LATENCY_NANOS, MirrorHealth.NONE);
 
   /** A smaller gain can be due to the load, which only the sequencer has. */
   private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(10);

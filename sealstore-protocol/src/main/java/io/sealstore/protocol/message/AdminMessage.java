@@ -6,6 +6,8 @@ import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.ReplicationChange;
+import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
@@ -66,9 +68,15 @@ public sealed interface AdminMessage extends Message {
    * Asks a layout server to create epoch 1 of an empty cluster. It can be repeated safely.
    *
    * @param isForRestore whether the cluster serves no client before a restore (rule 12)
+   * @param isForStandby whether it serves none before it has a primary (rule 19)
    */
   @WireId(170)
-  record BootstrapRequest(long requestId, boolean isForRestore) implements AdminMessage {
+  record BootstrapRequest(long requestId, boolean isForRestore, @Since(5) boolean isForStandby)
+      implements AdminMessage {
+    public BootstrapRequest(long requestId, boolean isForRestore) {
+      this(requestId, isForRestore, /* isForStandby= */ false);
+    }
+
     public BootstrapRequest(long requestId) {
       this(requestId, /* isForRestore= */ false);
     }
@@ -131,7 +139,13 @@ public sealed interface AdminMessage extends Message {
 
   /** Presents the sender's latest witness to a gateway, and asks for a new one (rule 16). */
   @WireId(185)
-  record WitnessRequest(long requestId, Witness witness) implements AdminMessage {}
+  record WitnessRequest(
+      long requestId, Witness witness, @Since(value = 5, isIgnorable = true) SignedTerm term)
+      implements AdminMessage {
+    public WitnessRequest(long requestId, Witness witness) {
+      this(requestId, witness, SignedTerm.NONE);
+    }
+  }
 
   /**
    * Follows a read barrier, so {@code witness} covers every commit before the request.
@@ -139,7 +153,30 @@ public sealed interface AdminMessage extends Message {
    * @param isLost whether the log lacks the offset of the presented witness, which is then returned
    */
   @WireId(186)
-  record WitnessReply(long requestId, Witness witness, boolean isLost) implements AdminMessage {}
+  record WitnessReply(
+      long requestId,
+      Witness witness,
+      boolean isLost,
+      @Since(value = 5, isIgnorable = true) SignedTerm term)
+      implements AdminMessage {}
+
+  /**
+   * Asks a layout server for {@code change} (rule 19). Send it to every node with the layout role,
+   * until the change's epoch has ended.
+   */
+  @WireId(230)
+  @Since(5)
+  record ReplicationRequest(long requestId, ReplicationChange change) implements AdminMessage {}
+
+  /** Asks a layout server of a primary for the key that its new standby needs. */
+  @WireId(231)
+  @Since(5)
+  record TermKeyRequest(long requestId) implements AdminMessage {}
+
+  /** {@code termKey} is 0 if the server knows no layout with a standby. */
+  @WireId(232)
+  @Since(5)
+  record TermKeyReply(long requestId, long termKey) implements AdminMessage {}
 
   /**
    * Asks a layout server to resume serving without the commits that {@code lostWitness} proves.

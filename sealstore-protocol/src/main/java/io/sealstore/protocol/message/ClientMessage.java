@@ -281,6 +281,9 @@ public sealed interface ClientMessage extends Message {
     public static final String RESTORE_DETAIL =
         "the cluster holds an incomplete restore; if no restore is running, restore again";
 
+    /** Starts the detail of {@code UNAVAILABLE} in a cluster that is not the primary (rule 19). */
+    public static final String NOT_PRIMARY_PREFIX = "NOT_PRIMARY: ";
+
     public Refusal(long requestId, Reason reason, String detail) {
       this(requestId, reason, detail, /* passedMillis= */ 0);
     }

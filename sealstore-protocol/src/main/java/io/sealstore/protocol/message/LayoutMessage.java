@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
 import java.util.Arrays;
 import java.util.List;
@@ -196,6 +197,11 @@ public sealed interface LayoutMessage extends Message {
   @WireId(147)
   record LossReport(Witness lostWitness) implements LayoutMessage {}
 
+  /** Shows a layout server the term of another primary, which deposes its cluster (rule 19). */
+  @WireId(233)
+  @Since(5)
+  record TermNotice(SignedTerm term) implements LayoutMessage {}
+
   /** The recent epoch changes that one layout server knows, sent to the others. */
   @WireId(144)
   record EpochHistory(List<EpochChange> changes) implements LayoutMessage {}
@@ -252,9 +258,14 @@ public sealed interface LayoutMessage extends Message {
   @WireId(158)
   record DiskReserve(long checkpointBytes) implements LayoutMessage {}
 
-  /** Answers a reader's heartbeat: no backup needs the log below {@code offset}. */
+  /**
+   * Answers a reader's heartbeat: no backup needs the log below {@code offset}.
+   *
+   * @param standbyOffset that of the standby's lease, or 0 without one
+   */
   @WireId(157)
-  record TrimLimit(String nodeId, long offset) implements LayoutMessage {}
+  record TrimLimit(String nodeId, long offset, @Since(5) long standbyOffset)
+      implements LayoutMessage {}
 
   /**
    * Answers some heartbeats of readers and gateways.

@@ -4,6 +4,7 @@ import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -54,6 +55,7 @@ public final class Environment {
   /** The thread that opens a client's change feed reads it too. */
   private volatile long logId = LogIds.NONE;
 
+  private long historyId = LogIds.NONE;
   private long senderLogId = LogIds.NONE;
   private LogMismatchHandler logMismatchHandler = this::deliverUnlessConflicting;
 
@@ -86,6 +88,22 @@ public final class Environment {
     logId = newLogId;
   }
 
+  /** Makes clients see {@code newHistoryId} instead of the log id, unless it is none (rule 19). */
+  public void setHistoryId(long newHistoryId) {
+    historyId = newHistoryId;
+  }
+
+  /** For the host. Exchanges the log id and the history id on a client's connection, both ways. */
+  public long translateLogId(long id) {
+    if (historyId == LogIds.NONE) {
+      return id;
+    }
+    if (id == historyId) {
+      return logId;
+    }
+    return id == logId ? historyId : id;
+  }
+
   /** Replaces the default, which drops the messages of another log and delivers the rest. */
   public void setLogMismatchHandler(LogMismatchHandler handler) {
     logMismatchHandler = handler;
@@ -98,6 +116,14 @@ public final class Environment {
   /** See {@link Network#measureSocketDelayNanos}. */
   public long measureSocketDelayNanos() {
     return network.measureSocketDelayNanos();
+  }
+
+  /** See {@link Network#connectCluster}. */
+  public RemoteConnection connectCluster(RemoteCluster cluster) {
+    RemoteConnection connection = network.connectCluster(cluster);
+    connection.getEnvironment().setVersions(versions);
+    connection.getEnvironment().setLogId(cluster.logId());
+    return connection;
   }
 
   /** Sends {@code message} to the node of each member of {@code group}. */

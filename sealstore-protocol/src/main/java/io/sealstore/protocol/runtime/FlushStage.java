@@ -37,5 +37,7 @@ public enum FlushStage {
   DISK_WRITES,
 
   /** The sequencer binds staged batches and releases the durable prefix. */
-  RELEASES
+  RELEASES,
+  /** The sequencer of a standby writes what it has received, as far as the releases make room. */
+  MIRROR_WRITES
 }

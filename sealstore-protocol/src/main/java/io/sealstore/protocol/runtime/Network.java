@@ -1,5 +1,7 @@
 package io.sealstore.protocol.runtime;
 
+import io.sealstore.protocol.log.RemoteCluster;
+
 /** Connections to the configured nodes. */
 public interface Network {
   /**
@@ -14,5 +16,10 @@ public interface Network {
    */
   default long measureSocketDelayNanos() {
     return 0;
+  }
+
+  /** Connects to {@code cluster} with this node's credentials. The caller closes the result. */
+  default RemoteConnection connectCluster(RemoteCluster cluster) {
+    throw new UnsupportedOperationException("this host reaches only its own cluster");
   }
 }

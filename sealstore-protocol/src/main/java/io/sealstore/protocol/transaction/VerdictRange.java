@@ -20,7 +20,16 @@ public record VerdictRange(
     List<EntryVerdicts> entries,
     List<EntryAddress> parts) {
   public static VerdictRange ofEmpty(long offset) {
-    return new VerdictRange(0, 0, offset, offset, new long[0], List.of(), List.of());
+    return ofGap(offset, offset);
+  }
+
+  /** Returns a range of no-ops, which may be too long to visit each of them. */
+  public static VerdictRange ofGap(long fromOffset, long toOffset) {
+    return new VerdictRange(0, 0, fromOffset, toOffset, new long[0], List.of(), List.of());
+  }
+
+  public boolean isGap() {
+    return stripeCount == 0;
   }
 
   public boolean isEmpty() {

@@ -171,7 +171,11 @@ public final class LogGuard {
     var _ =
         gatewayBarrier.requestBarrier(
             _ -> {
-              sender.send(new LogReport(isNamed()));
+              // Rule 19: no client turns to a deposed cluster, or to a standby without a primary.
+              if (!context.health().isSuperseded
+                  && cluster.getLayout().getReplication().hasCurrentHistory()) {
+                sender.send(new LogReport(isNamed()));
+              }
               sendRefusal(sender, requestId);
             },
             () -> sendRefusal(sender, requestId));

@@ -27,9 +27,11 @@ public final class RequestGate {
 
   private final NodeContext context;
   private final WitnessService witnesses;
+  private final StandbyGate standby;
 
   /** Must follow the creation of the gateway, whose handlers it guards. */
-  public RequestGate(NodeContext context, WitnessService witnesses) {
+  public RequestGate(NodeContext context, WitnessService witnesses, StandbyGate standby) {
+    this.standby = standby;
     this.context = context;
     this.witnesses = witnesses;
     for (Class<?> type : ClientMessage.class.getPermittedSubclasses()) {
@@ -40,6 +42,7 @@ public final class RequestGate {
   }
 
   private boolean admitRequest(Peer client, Message request) {
+    Refusal standbyRefusal = standby.findRefusal((ClientMessage) request);
     Reason reason = Reason.UNAVAILABLE;
     String detail;
     if (witnesses.hasLoss() && (witnesses.hasDiverged(client) || !isOfBackup(request))) {
@@ -51,6 +54,9 @@ public final class RequestGate {
     } else if (context.layouts().getLayout().history().awaitsRestore() && !isOfRestore(request)) {
       reason = Reason.INVALID_REQUEST;
       detail = Refusal.RESTORE_DETAIL;
+    } else if (standbyRefusal != null) {
+      reason = standbyRefusal.reason();
+      detail = standbyRefusal.detail();
     } else {
       return true;
     }

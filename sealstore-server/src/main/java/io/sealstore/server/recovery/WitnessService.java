@@ -82,7 +82,8 @@ public final class WitnessService {
     Witness witness =
         isLost ? request.witness() : layout.history().issueWitness(layout.logId(), releasedOffset);
     witnessesByClient.replace(client, witness);
-    client.send(new WitnessReply(request.requestId(), witness, isLost));
+    client.send(
+        new WitnessReply(request.requestId(), witness, isLost, layout.getReplication().signTerm()));
   }
 
   private void handleLayout(Layout layout) {

@@ -49,6 +49,9 @@ public final class LogOracle {
   private final List<Decision> decisions = new ArrayList<>();
   private Layout newestLayout = Layout.NONE;
 
+  /** That of the other cluster of a pair, while both have one history. */
+  private @Nullable LogOracle peer;
+
   /** Passes each offset to {@code listener} in order, when it first becomes final. */
   public LogOracle(Consumer<Decision> listener) {
     this.listener = listener;
@@ -68,7 +71,22 @@ public final class LogOracle {
     return Layout.FIRST_OFFSET + decisions.size();
   }
 
+  /** Like {@link #getEndOffset}, for the longer log of a pair. */
+  public long getHistoryEndOffset() {
+    return Math.max(getEndOffset(), peer == null ? 0 : peer.getEndOffset());
+  }
+
+  /**
+   * Requires both logs to be equal, and passes only the first decision of an offset on (rule 19).
+   */
+  public void setPeer(@Nullable LogOracle newPeer) {
+    peer = newPeer;
+  }
+
   public Decision getDecision(long offset) {
+    if (peer != null && offset >= getEndOffset() && offset < peer.getEndOffset()) {
+      return peer.getDecision(offset);
+    }
     return decisions.get(Math.toIntExact(offset - Layout.FIRST_OFFSET));
   }
 
@@ -98,7 +116,9 @@ public final class LogOracle {
       observeSealedSegments(layout);
     } else if (known != layout) {
       SINGLE_LAYOUT.check(
-          Arrays.equals(RecordCodec.encode(known), RecordCodec.encode(layout)),
+          Arrays.equals(
+              RecordCodec.encode(known, known.clusterVersion()),
+              RecordCodec.encode(layout, layout.clusterVersion())),
           "%s differs from %s",
           layout,
           known);
@@ -147,6 +167,9 @@ public final class LogOracle {
         layout.epoch(),
         layout.startOffset(),
         getEndOffset());
+    while (getEndOffset() < layout.getReplication().skipOffset()) {
+      decisions.add(getDecision(getEndOffset()));
+    }
     for (long offset = layout.trimOffset(); offset < layout.startOffset(); offset++) {
       Segment segment = layout.findSegment(offset);
       if (segment == null) {
@@ -174,8 +197,15 @@ public final class LogOracle {
     SINGLE_ENTRY.check(
         isNoOp || entry != null, "no client wrote the decided epoch=%s offset=%s", epoch, offset);
     var decision = new Decision(epoch, offset, entry);
+    boolean isCopy = offset < getHistoryEndOffset();
+    SINGLE_ENTRY.check(
+        !isCopy || Arrays.equals(entry, getDecision(offset).entry()),
+        "the logs of a pair differ at offset=%s",
+        offset);
     decisions.add(decision);
-    listener.accept(decision);
+    if (!isCopy) {
+      listener.accept(decision);
+    }
   }
 
   /** A sequencer without subscribers reveals its releases only to read barriers. */

@@ -73,7 +73,7 @@ public final class ReplyOracle {
         commits.put(request.requestId(), request.transaction());
         conditionsById.put(request.requestId(), request.conditions());
         if (request.retryRead() == RetryRead.FRESH || !request.conditions().isEmpty()) {
-          barrierOffsets.put(request.requestId(), log.getEndOffset() - 1);
+          barrierOffsets.put(request.requestId(), log.getHistoryEndOffset() - 1);
         }
         verdicts.observeRequest(request);
       }
@@ -95,7 +95,7 @@ public final class ReplyOracle {
   private void observeRead(ReadRequest request) {
     reads.put(request.requestId(), request);
     if (request.selector().mode() == SnapshotSelector.Mode.FRESH) {
-      barrierOffsets.put(request.requestId(), log.getEndOffset() - 1);
+      barrierOffsets.put(request.requestId(), log.getHistoryEndOffset() - 1);
     }
   }
 
@@ -107,7 +107,7 @@ public final class ReplyOracle {
         reply,
         barrierOffset);
     SAME_PREFIX.check(
-        Position.getOffset(snapshot) < log.getEndOffset(),
+        Position.getOffset(snapshot) < log.getHistoryEndOffset(),
         "%s has a snapshot that is not released",
         reply);
   }

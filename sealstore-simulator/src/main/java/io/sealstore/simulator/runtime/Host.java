@@ -19,6 +19,7 @@ public final class Host {
   long congestionNanos;
   long wallClockErrorMillis;
   String site = "";
+  boolean isClient;
 
   private final String id;
   private double clockRate = 1;
@@ -53,6 +54,11 @@ public final class Host {
   /** Puts this host into the site {@code name}; see {@link SimulatedNetwork#setSiteRoundTrip}. */
   public void setSite(String name) {
     site = name;
+  }
+
+  /** Makes gateways treat the connections of this host as those of a client. */
+  public void markAsClient() {
+    isClient = true;
   }
 
   /** Delays each packet from or to this host by up to {@code delayNanos} more. */

@@ -13,11 +13,16 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The hosts, the links between them, and the hooks that observe and withhold messages. */
 public final class SimulatedNetwork {
+  /** Makes an id that of a host in the joined network. */
+  public static final String PEER_PREFIX = "standby/";
+
   private static final double CODEC_RATE = 0.02;
   private static final long MIN_EXTRA_DELAY_NANOS = 1000;
 
@@ -28,7 +33,8 @@ public final class SimulatedNetwork {
   private final List<Consumer<Transmission>> sendObservers = new ArrayList<>();
   private final List<Consumer<Transmission>> deliveryObservers = new ArrayList<>();
   private final List<MessageRule> rules = new ArrayList<>();
-  private final List<Socket> stalledSockets = new ArrayList<>();
+  private List<Socket> stalledSockets = new ArrayList<>();
+  private @Nullable SimulatedNetwork peerNetwork;
   private final ByteBuf codecBuffer = Unpooled.buffer();
   private MessageFaults faults = MessageFaults.NONE;
   private long siteDelayNanos;
@@ -40,6 +46,35 @@ public final class SimulatedNetwork {
     this.latencyNanos = latencyNanos;
   }
 
+  /** Lets the hosts of this new network and of {@code other} reach each other. */
+  public void joinNetwork(SimulatedNetwork other) {
+    stalledSockets = other.stalledSockets;
+    peerNetwork = other;
+    other.peerNetwork = this;
+  }
+
+  /** Like {@link #observeSends}, and also for the hosts of the joined network. */
+  public void observeJoinedSends(Consumer<Transmission> observer) {
+    observeSends(observer);
+    if (peerNetwork != null) {
+      peerNetwork.observeSends(observer);
+    }
+  }
+
+  boolean isJoined() {
+    return peerNetwork != null;
+  }
+
+  /** Returns the host in the other network from which {@code nodeId} reaches that cluster. */
+  public Host getRemoteHost(String nodeId) {
+    SimulatedNetwork other = Objects.requireNonNull(peerNetwork);
+    String id = "peer-" + nodeId;
+    if (!other.hosts.containsKey(id)) {
+      other.addHost(id).setSite("remote");
+    }
+    return other.getHost(id);
+  }
+
   public Host addHost(String id) {
     var host = new Host(this, id);
     hosts.put(id, host);
@@ -47,6 +82,9 @@ public final class SimulatedNetwork {
   }
 
   public Host getHost(String id) {
+    if (peerNetwork != null && id.startsWith(PEER_PREFIX)) {
+      return peerNetwork.getHost(id.substring(PEER_PREFIX.length()));
+    }
     Host host = hosts.get(id);
     if (host == null) {
       throw new IllegalArgumentException("id=" + id + " is not among hosts=" + hosts.keySet());
@@ -166,7 +204,11 @@ public final class SimulatedNetwork {
       simulation.mixIntoTraceHash(ByteBufUtil.hashCode(codecBuffer));
       message = MessageCodec.readMessage(codecBuffer, version);
     }
-    receiver.getEnvironment().deliverMessage(sender, transmission.logId(), message);
+    long logId =
+        sender instanceof SimulatedPeer peer
+            ? peer.translateLogId(transmission.logId())
+            : transmission.logId();
+    receiver.getEnvironment().deliverMessage(sender, logId, message);
   }
 
   private boolean tryDivert(Socket socket, Transmission transmission) {

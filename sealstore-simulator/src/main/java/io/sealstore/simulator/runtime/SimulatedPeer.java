@@ -3,6 +3,7 @@ package io.sealstore.simulator.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +33,18 @@ final class SimulatedPeer implements Peer {
 
   @Override
   public void send(Message message) {
-    var transmission = new Transmission(process.getEnvironment(), remoteHost.getId(), message);
-    network.reportSend(transmission);
+    Environment sender = process.getEnvironment();
+    var transmission =
+        new Transmission(
+            sender.getSelf(),
+            translateLogId(sender.getLogId()),
+            sender.getVersions(),
+            remoteHost.getId(),
+            message);
+    // A former primary's gateway closes its connections so that no reply leaves it (rule 19).
+    if (socket != null || !remoteHost.isClient || !network.isJoined()) {
+      network.reportSend(transmission);
+    }
     process.chargeMessage();
     if (socket == null && isOutbound && process.isRunning()) {
       attachSocket(Socket.connect(process.host, remoteHost, this, nextAttemptNanos));
@@ -59,6 +70,10 @@ final class SimulatedPeer implements Peer {
   @Override
   public String toString() {
     return remoteHost.getId();
+  }
+
+  long translateLogId(long logId) {
+    return remoteHost.isClient ? process.getEnvironment().translateLogId(logId) : logId;
   }
 
   void attachSocket(Socket newSocket) {

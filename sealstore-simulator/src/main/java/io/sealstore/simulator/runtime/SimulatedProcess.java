@@ -1,9 +1,11 @@
 package io.sealstore.simulator.runtime;
 
+import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.RemoteConnection;
 import io.sealstore.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -114,6 +116,11 @@ public final class SimulatedProcess implements Scheduler, Network {
   /** Returns a peer with a connection of its own. */
   public Peer createPeer(String nodeId) {
     return new SimulatedPeer(this, host.network.getHost(nodeId), /* isOutbound= */ true);
+  }
+
+  @Override
+  public RemoteConnection connectCluster(RemoteCluster cluster) {
+    return new SimulatedConnection(host.network.getRemoteHost(host.getId()));
   }
 
   /** Runs {@code event} now, after earlier work or a pause, or never if the process has ended. */

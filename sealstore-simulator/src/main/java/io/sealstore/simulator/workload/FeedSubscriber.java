@@ -155,7 +155,7 @@ final class FeedSubscriber {
     long endPosition = page.resumePosition().value();
     CHANGE_FEED.check(
         endPosition >= position
-            && Position.getOffset(endPosition) < cluster.getLogOracle().getEndOffset(),
+            && Position.getOffset(endPosition) < cluster.getLogOracle().getHistoryEndOffset(),
         "resumePosition=%s is undecided or below position=%s",
         page.resumePosition(),
         new Position(position));
@@ -207,7 +207,7 @@ final class FeedSubscriber {
       namedFeed.checkRefusal(position);
     }
     long startOffset = 0;
-    for (long offset = 1; offset < cluster.getLogOracle().getEndOffset(); offset++) {
+    for (long offset = 1; offset < cluster.getLogOracle().getHistoryEndOffset(); offset++) {
       byte[] entry = cluster.getLogOracle().getDecision(offset).entry();
       if (cluster.getLogOracle().getDecision(offset).epoch() == Layout.NONE.epoch()) {
         startOffset = offset;

@@ -74,7 +74,7 @@ final class NamedFeedOwner {
   private boolean mayBeOvertaken(long position) {
     long sizeBytes = 0;
     long maxTimeMillis = 0;
-    for (long offset = 1; offset < cluster.getLogOracle().getEndOffset(); offset++) {
+    for (long offset = 1; offset < cluster.getLogOracle().getHistoryEndOffset(); offset++) {
       LogOracle.Decision decision = cluster.getLogOracle().getDecision(offset);
       if (decision.epoch() == Layout.NONE.epoch() && offset >= Position.getOffset(position + 1)) {
         return true;

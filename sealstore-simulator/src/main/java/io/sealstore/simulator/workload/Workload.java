@@ -14,7 +14,6 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.simulator.SimulatedClient;
 import io.sealstore.simulator.SimulatedCluster;
-import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.workload.OperationRunner.DeclinedException;
@@ -73,7 +72,7 @@ public final class Workload {
     this.simulation = cluster.getSimulation();
     this.random = simulation.getRandom();
     this.history = new HistoryOracle(cluster.getVerdictOracle());
-    cluster.getNetwork().observeSends(history::observeSend);
+    cluster.getNetwork().observeJoinedSends(history::observeSend);
     this.punctuality = new PunctualityOracle(cluster);
     var keys = new KeySpace(simulation);
     this.runner =
@@ -305,8 +304,7 @@ public final class Workload {
           when notApplied.getReason() != NotAppliedException.Reason.INVALID_REQUEST -> {
         Property.JUSTIFIED_VERDICT.check(
             notApplied.getReason() != NotAppliedException.Reason.MEMORY_FULL
-                || (operation.hasWrites()
-                    && cluster.getNodes().stream().anyMatch(SimulatedNode::hasHadMemoryLimit)),
+                || (operation.hasWrites() && cluster.hasHadMemoryLimit()),
             "%s was refused for memory, but writes nothing or no reader has had a limit",
             operation);
         history.reportNotApplied(operation);

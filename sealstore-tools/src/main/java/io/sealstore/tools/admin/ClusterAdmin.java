@@ -76,12 +76,18 @@ public final class ClusterAdmin implements AutoCloseable {
    * Creates the first epoch unless one exists, waiting for the nodes that this needs.
    *
    * @param isForRestore whether the cluster must serve no client before a restore
+   * @param isForStandby whether it must serve none before it has a primary
    */
-  public void bootstrapCluster(Duration timeout, boolean isForRestore)
+  public void bootstrapCluster(Duration timeout, boolean isForRestore, boolean isForStandby)
       throws IOException, InterruptedException {
+    if (isForRestore && isForStandby) {
+      throw new IllegalArgumentException("--for-restore and --for-standby exclude each other");
+    }
     String nodeId = config.toTopology().getNodeIds(Role.LAYOUT).getFirst();
-    Polling.waitUntil(timeout, () -> requestBootstrap(nodeId, isForRestore));
-    if (isForRestore) {
+    Polling.waitUntil(
+        timeout,
+        () -> requestBootstrap(nodeId, id -> new BootstrapRequest(id, isForRestore, isForStandby)));
+    if (isForRestore || isForStandby) {
       waitForStatus(
           timeout,
           status ->
@@ -237,7 +243,8 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private static boolean isAwaitingOperator(ClusterStatus status) {
-    return (status.layout().history().awaitsRestore()
+    return (!status.layout().getReplication().hasCurrentHistory()
+            || status.layout().history().awaitsRestore()
             || status.nodes().stream()
                 .anyMatch(node -> node.isUp() && node.health().storage().isDiskFull()))
         && areAllBucketsServed(status);
@@ -441,18 +448,12 @@ public final class ClusterAdmin implements AutoCloseable {
     client.close();
   }
 
-  private Optional<String> requestBootstrap(String nodeId, boolean isForRestore)
+  private Optional<String> requestBootstrap(String nodeId, LongFunction<Message> requestFactory)
       throws IOException {
     BootstrapReply reply;
     try {
       reply =
-          client
-              .sendRequest(
-                  nodeId,
-                  id -> new BootstrapRequest(id, isForRestore),
-                  BootstrapReply.class,
-                  REQUEST_TIMEOUT)
-              .join();
+          client.sendRequest(nodeId, requestFactory, BootstrapReply.class, REQUEST_TIMEOUT).join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof UnsupportedVersionException) {
         throw e;

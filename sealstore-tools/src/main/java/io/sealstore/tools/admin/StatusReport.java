@@ -7,8 +7,11 @@ import io.sealstore.protocol.log.ClusterStatus.EpochChange;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.MirrorHealth;
+import io.sealstore.protocol.log.Replication;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record StatusReport(
     long epoch,
     int clusterVersion,
+    @Nullable Pairing replication,
     boolean available,
     boolean fullyReplicated,
     @Nullable String sequencer,
@@ -48,6 +52,33 @@ public record StatusReport(
         .map(node -> node.httpUrl() + "/")
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * The part of the cluster in a pair.
+   *
+   * @param mode {@code primary}, {@code standby} or {@code deposed}
+   * @param peer the cluster id of the other cluster, if there is one
+   * @param lagMillis how far a standby is behind, if its sequencer has reported that
+   * @param primaryPosition the last position of which a standby has heard
+   */
+  public record Pairing(
+      String mode,
+      long term,
+      @Nullable String peer,
+      @Nullable Long lagMillis,
+      @Nullable Long primaryPosition) {
+    static Pairing of(ClusterStatus status) {
+      Replication replication = status.layout().getReplication();
+      Optional<MirrorHealth> mirror =
+          status.findMirror().filter(health -> health.primaryWatermark() > 0);
+      return new Pairing(
+          replication.mode().name().toLowerCase(Locale.ROOT),
+          replication.term(),
+          replication.isPaired() ? replication.peer().clusterId() : null,
+          mirror.map(MirrorHealth::lagMillis).orElse(null),
+          mirror.map(health -> Position.getSnapshotAt(health.primaryWatermark() - 1)).orElse(null));
+    }
   }
 
   /**
@@ -78,6 +109,7 @@ public record StatusReport(
     return new StatusReport(
         layout.epoch(),
         layout.isBootstrapped() ? layout.clusterVersion() : 0,
+        Pairing.of(status),
         status.isAvailable(),
         status.isFullyReplicated() && mismatch.isEmpty(),
         layout.isBootstrapped() ? layout.sequencer().nodeId() : null,
@@ -93,6 +125,7 @@ public record StatusReport(
     return new StatusReport(
         epoch,
         clusterVersion,
+        replication,
         available,
         fullyReplicated,
         sequencer,
@@ -131,6 +164,6 @@ public record StatusReport(
             layoutNodes.stream().map(Node::id).toList(),
             layoutNodes.stream().map(Node::error).toList().toString());
     return new StatusReport(
-        0, 0, false, false, null, 0, 0, nodes, List.of(problem), List.of(), null);
+        0, 0, null, false, false, null, 0, 0, nodes, List.of(problem), List.of(), null);
   }
 }

@@ -44,7 +44,7 @@ public record ClusterDigests(long offset, long verdictDigest, long recordDigest)
    * Adds up digests whose ranges hold each bucket once. While the shard count changes, the readers
    * have ranges of different sizes.
    */
-  static Optional<ClusterDigests> combineDigests(Collection<StateDigests> replies) {
+  public static Optional<ClusterDigests> combineDigests(Collection<StateDigests> replies) {
     Map<Integer, Long> sumsByEndBucket = new HashMap<>(Map.of(0, 0L));
     for (StateDigests digests :
         replies.stream().sorted(Comparator.comparingInt(each -> each.buckets().from())).toList()) {

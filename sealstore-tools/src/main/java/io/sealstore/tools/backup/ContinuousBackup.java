@@ -98,6 +98,10 @@ public final class ContinuousBackup {
               "A trim has overtaken the backup, which continues from a newer checkpoint: "
                   + e.getMessage());
         } catch (UnavailableException e) {
+          if (isStandby(config)) {
+            waitUntilPromoted(config);
+            continue;
+          }
           if (!hasReachedCluster) {
             throw e;
           }
@@ -105,6 +109,23 @@ public final class ContinuousBackup {
           Thread.sleep(SYNC_INTERVAL);
         }
       }
+    }
+  }
+
+  /** It holds no lease meanwhile, which would fill the standby's disks. */
+  private void waitUntilPromoted(ClientConfig config) throws InterruptedException {
+    hasReachedCluster = true;
+    progress.printLine("Waiting until the cluster is the primary.");
+    while (isStandby(config)) {
+      Thread.sleep(SYNC_INTERVAL);
+    }
+  }
+
+  private static boolean isStandby(ClientConfig config) {
+    try (var admin = new ClusterAdmin(config)) {
+      return !admin.fetchLayout().isPrimary();
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.sealstore.tools.backup;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,14 +8,12 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.FileReader;
+import io.sealstore.log.client.LayoutPoller;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
-import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.TagRange;
-import io.sealstore.protocol.message.AdminMessage.StatusReply;
-import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
@@ -24,8 +21,6 @@ import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -35,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class LogConnection implements AutoCloseable {
   static final long COPY_LEASE_MILLIS = 2000;
 
-  private static final long LAYOUT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
   private static final long FILE_RETRY_INTERVAL_MILLIS = 200;
 
@@ -193,23 +187,11 @@ final class LogConnection implements AutoCloseable {
     lease.close();
   }
 
-  /** Layouts are pushed to nodes only, so this connection polls the layout servers in turn. */
   private LogClients createClients(Topology topology) {
     Environment environment = host.getEnvironment();
     environment.setLogId(logId);
     var context = NodeContext.create(environment, topology);
-    Queue<String> nodeIds = new ArrayDeque<>(topology.getNodeIds(Role.LAYOUT));
-    Runnable poll =
-        () -> {
-          environment
-              .getPeer(nodeIds.element())
-              .send(new StatusRequest(environment.createRequestId()));
-          nodeIds.add(nodeIds.remove());
-        };
-    environment.addMessageHandler(
-        StatusReply.class, (_, reply) -> context.layouts().adoptLayout(reply.status().layout()));
-    environment.scheduleRepeatedly(LAYOUT_INTERVAL_NANOS, poll);
-    poll.run();
+    LayoutPoller.startPolling(context);
     return new LogClients(
         context,
         new ReleaseTracker(context, /* isContinuous= */ true),

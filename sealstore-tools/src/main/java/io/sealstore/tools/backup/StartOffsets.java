@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * or whether it was restored before. So the offset follows the calendar, faster than any log grows,
  * and lies above every offset of every log that started earlier.
  */
-final class StartOffsets {
+public final class StartOffsets {
   private static final Instant ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
 
   /** Six times the peak rate of entries, which lasts until the year 2060. */
@@ -31,7 +31,7 @@ final class StartOffsets {
    * @param backupOffset the last offset of the backup
    * @throws IOException if {@code now} leaves no room for a log
    */
-  static long chooseStartOffset(Instant now, @Nullable Instant backupTime, long backupOffset)
+  public static long chooseStartOffset(Instant now, @Nullable Instant backupTime, long backupOffset)
       throws IOException {
     boolean isAfterBackup = backupTime != null && !now.isBefore(backupTime);
     long leadOffsetCount =

@@ -8,11 +8,7 @@ import io.sealstore.tools.files.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -87,30 +83,20 @@ public final class TableExport {
 
   private Result writeFile(Source source, Selection selection, Path file)
       throws IOException, InterruptedException {
-    if (Files.exists(file)) {
-      throw new IOException("file=" + file + " already exists");
-    }
-    // A pid is not unique among the containers or hosts that share a directory.
-    Path partialFile = Path.of("%s.%x.partial".formatted(file, new SecureRandom().nextLong()));
-    // A signal ends the process without running the finally block.
-    partialFile.toFile().deleteOnExit();
-    try (FileChannel channel = DurableFiles.createFile(partialFile)) {
-      OutputStream output = Channels.newOutputStream(channel);
-      Position position =
-          source.readTables(selection.listScannedTables(), page -> addPage(page, output));
-      if (recordCount == 0 && !selection.mayBeEmpty()) {
-        // Tables are not declared, so a misspelled name is an empty table.
-        throw new IllegalArgumentException(
-            "table=\"%s\" has nothing to export; check its name, or pass --allow-empty"
-                .formatted(selection.table()));
-      }
-      writePages(output, 0);
-      channel.force(/* metaData= */ false);
-      DurableFiles.renameFile(partialFile, file);
-      return new Result(recordCount, counterCount, position.value());
-    } finally {
-      Files.deleteIfExists(partialFile);
-    }
+    return DurableFiles.writeNewFile(
+        file,
+        output -> {
+          Position position =
+              source.readTables(selection.listScannedTables(), page -> addPage(page, output));
+          if (recordCount == 0 && !selection.mayBeEmpty()) {
+            // Tables are not declared, so a misspelled name is an empty table.
+            throw new IllegalArgumentException(
+                "table=\"%s\" has nothing to export; check its name, or pass --allow-empty"
+                    .formatted(selection.table()));
+          }
+          writePages(output, 0);
+          return new Result(recordCount, counterCount, position.value());
+        });
   }
 
   private void addPage(List<VersionedRecord> page, OutputStream output) {

@@ -18,7 +18,8 @@ final class OnsaleLoad implements AutoCloseable {
   private final Path reportFile;
   private final Process process;
 
-  OnsaleLoad(Path clientFile, Path reportFile, int visitsPerSecond, Duration duration)
+  OnsaleLoad(
+      Path clientFile, Path reportFile, int visitsPerSecond, Duration duration, String... options)
       throws IOException {
     this.reportFile = reportFile;
     List<String> command = new ArrayList<>(List.of(NodeProcess.getLauncher(), "bench", "onsale"));
@@ -26,6 +27,7 @@ final class OnsaleLoad implements AutoCloseable {
     command.add("--rate=" + visitsPerSecond);
     command.add("--duration=" + duration.plus(LAST_ROUND_DURATION).toSeconds());
     command.addAll(List.of("--warm-up=10", "--connections=8", "--threads=4"));
+    command.addAll(List.of(options));
     process = new ProcessBuilder(command).redirectOutput(reportFile.toFile()).start();
   }
 

@@ -5,6 +5,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -43,12 +44,19 @@ public final class ProxyNetwork implements AutoCloseable {
   private record Link(String sourceId, String targetId) {}
 
   private final ClusterConfig cluster;
+  private final Duration latency;
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final Set<ServerSocket> listeners = ConcurrentHashMap.newKeySet();
   private final Map<Socket, Link> acceptedSockets = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   public ProxyNetwork(ClusterConfig cluster) {
+    this(cluster, Duration.ZERO);
+  }
+
+  /** Unlike the delay of a rule, the {@code latency} of each direction leaves the bandwidth. */
+  public ProxyNetwork(ClusterConfig cluster, Duration latency) {
+    this.latency = latency;
     this.cluster = cluster;
   }
 
@@ -122,14 +130,15 @@ public final class ProxyNetwork implements AutoCloseable {
   /** The end of the stream is held like data, so a crash behind a partition is not visible. */
   private void forwardBytes(Socket input, Socket output, String senderId, String receiverId) {
     byte[] buffer = new byte[BUFFER_BYTES];
-    try (output) {
+    try (OutputStream stream =
+        latency.isZero() ? output.getOutputStream() : new DelayedOutput(output, latency, threads)) {
       while (true) {
         int size = readChunk(input, buffer);
         waitForRules(senderId, receiverId);
         if (size < 0) {
           return;
         }
-        output.getOutputStream().write(buffer, 0, size);
+        stream.write(buffer, 0, size);
       }
     } catch (IOException | InterruptedException _) {
       // Closing the output also ends the other direction.

@@ -7,11 +7,14 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.Set;
 
 /**
@@ -24,7 +27,32 @@ public final class DurableFiles {
   private static final FileAttribute<?> PRIVATE_FILE = parseMode("rw-------");
   private static final FileAttribute<?> PUBLIC_FILE = parseMode("rw-r--r--");
 
+  /** Writes the contents of a file, and returns a description of them. */
+  public interface ContentWriter<T> {
+    T writeContents(OutputStream output) throws IOException, InterruptedException;
+  }
+
   private DurableFiles() {}
+
+  /** Creates {@code file}, which must not exist, and appears only when it is complete. */
+  public static <T> T writeNewFile(Path file, ContentWriter<T> writer)
+      throws IOException, InterruptedException {
+    if (Files.exists(file)) {
+      throw new IOException("file=" + file + " already exists");
+    }
+    // A pid is not unique among the containers or hosts that share a directory.
+    Path partialFile = Path.of("%s.%x.partial".formatted(file, new SecureRandom().nextLong()));
+    // A signal ends the process without running the finally block.
+    partialFile.toFile().deleteOnExit();
+    try (FileChannel channel = createFile(partialFile)) {
+      T result = writer.writeContents(Channels.newOutputStream(channel));
+      channel.force(/* metaData= */ false);
+      renameFile(partialFile, file);
+      return result;
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
 
   /** Creates {@code directory} and its missing ancestors. Existing ones keep their permissions. */
   public static void createDirectories(Path directory) throws IOException {

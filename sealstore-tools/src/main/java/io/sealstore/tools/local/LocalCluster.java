@@ -58,6 +58,8 @@ public final class LocalCluster {
 
   private boolean isWarmUpEnabled;
   private boolean isForRestore;
+  private boolean isForStandby;
+  private @Nullable Path authorityClusterFile;
 
   public LocalCluster(Path directory) throws IOException {
     // Processes are recognized by their command line, so every spelling must give the same path.
@@ -84,10 +86,29 @@ public final class LocalCluster {
     isForRestore = isRestoreNext;
   }
 
+  /**
+   * Makes a new cluster with TLS share the authority of that cluster, or with null have its own.
+   */
+  public void setAuthorityClusterFile(@Nullable Path file) {
+    authorityClusterFile = file;
+  }
+
   /** Returns whether the running cluster was created for a restore that has not begun. */
   public boolean awaitsRestore() throws IOException {
     try (var admin = openAdmin()) {
       return admin.fetchLayout().history().awaitsRestore();
+    }
+  }
+
+  /** Makes the next start create a standby without a primary, or fail unless the cluster is one. */
+  public void setForStandby(boolean isStandbyNext) {
+    isForStandby = isStandbyNext;
+  }
+
+  /** Returns whether the running cluster commits, or else is a standby or deposed. */
+  public boolean isPrimary() throws IOException {
+    try (var admin = openAdmin()) {
+      return admin.fetchLayout().isPrimary();
     }
   }
 
@@ -194,8 +215,10 @@ public final class LocalCluster {
         launchNodes(config, admin);
         if (Files.exists(bootstrapMarker)) {
           progress.accept("Bootstrapping the cluster");
-          admin.bootstrapCluster(START_TIMEOUT, isForRestore);
+          admin.bootstrapCluster(START_TIMEOUT, isForRestore, isForStandby);
           DurableFiles.deleteFile(bootstrapMarker);
+        } else if (isForStandby) {
+          admin.bootstrapCluster(START_TIMEOUT, isForRestore, isForStandby);
         }
         // An interrupted resize can leave buckets unserved until it continues.
         if (!Files.exists(resizeMarker)) {
@@ -325,7 +348,11 @@ public final class LocalCluster {
       ClusterConfig config = topology.createConfig(UUID.randomUUID().toString());
       if (isTlsRequired) {
         config = config.withCredentialsDirectory(CredentialIssuer.DEFAULT_DIRECTORY);
-        new CredentialIssuer(clusterFile, config).issueMissingCredentials();
+        var issuer = new CredentialIssuer(clusterFile, config);
+        if (authorityClusterFile != null) {
+          issuer.copyAuthority(authorityClusterFile);
+        }
+        issuer.issueMissingCredentials();
       }
       DurableFiles.replacePublicFile(bootstrapMarker, new byte[0]);
       return saveConfig(config);
@@ -388,7 +415,10 @@ public final class LocalCluster {
   }
 
   /** Deleting an absent record takes the whole commit path and leaves nothing behind. */
-  void commitProbeTransaction() {
+  void commitProbeTransaction() throws IOException {
+    if (!isPrimary()) {
+      return;
+    }
     Key key = Key.ofSystemTable("probe", UUID.randomUUID().toString().getBytes(UTF_8), new byte[0]);
     ClientConfig config = ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString());
     try (var client = SealstoreClient.connect(config)) {

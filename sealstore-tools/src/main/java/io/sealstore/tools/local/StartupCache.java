@@ -60,7 +60,7 @@ public final class StartupCache {
         /* isWarmUpEnabled= */ false);
     try (var admin = cluster.openAdmin()) {
       cluster.launchNodes(config, admin);
-      admin.bootstrapCluster(TIMEOUT, /* isForRestore= */ false);
+      admin.bootstrapCluster(TIMEOUT, /* isForRestore= */ false, /* isForStandby= */ false);
       var _ = admin.waitUntilServing(TIMEOUT);
       cluster.commitProbeTransaction();
       admin.runCheckpoint(TIMEOUT);

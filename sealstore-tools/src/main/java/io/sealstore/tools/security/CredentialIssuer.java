@@ -66,6 +66,15 @@ public final class CredentialIssuer {
             .toList());
   }
 
+  /** Makes a new cluster share the authority of the one of {@code otherClusterFile}. */
+  public void copyAuthority(Path otherClusterFile) throws IOException {
+    var other = new CredentialIssuer(otherClusterFile, ClusterConfig.load(otherClusterFile));
+    other.checkAuthority();
+    DurableFiles.createPublicDirectories(directory);
+    writeTrustFile(Files.readString(other.trustFile));
+    DurableFiles.replaceFile(authorityFile, Files.readAllBytes(other.authorityFile));
+  }
+
   /** Fails unless the signing key is present and its authority is trusted. */
   public void checkAuthority() throws IOException {
     var _ = readTrustedAuthority();

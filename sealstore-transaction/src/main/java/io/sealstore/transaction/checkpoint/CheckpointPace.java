@@ -1,5 +1,6 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.protocol.log.SharedHistory;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 
 /**
@@ -9,7 +10,8 @@ import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
  * @param intervalLogBytes the batches of an interval, limited by the time of a restart
  * @param intervalDiskBytes the disk space of those batches, limited by the disks' capacity
  */
-record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBudget budget) {
+record CheckpointPace(
+    double intervalLogBytes, double intervalDiskBytes, DiskBudget budget, SharedHistory history) {
   /** The intervals after its start at which a checkpoint should be complete. */
   static final double DEADLINE_INTERVALS = 0.95;
 
@@ -24,7 +26,7 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
 
   /** {@code checkpointBytes} is the size of a full checkpoint before compression. */
   static CheckpointPace create(
-      CheckpointSettings settings, long checkpointBytes, DiskBudget budget) {
+      CheckpointSettings settings, long checkpointBytes, DiskBudget budget, SharedHistory history) {
 
     // Small data is cheap to checkpoint, so its restart need not replay as much.
     double logBytes =
@@ -33,7 +35,8 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
     return new CheckpointPace(
         Math.max(logBytes, (double) settings.minLogBytes()),
         Math.max(diskBytes, settings.minLogBytes() / 16.0),
-        budget);
+        budget,
+        history);
   }
 
   /** Returns the length of the log between {@code from} and {@code to} in intervals. */
@@ -59,6 +62,6 @@ record CheckpointPace(double intervalLogBytes, double intervalDiskBytes, DiskBud
 
   private double countDiskBytes(LogPoint from, LogPoint to) {
     return (to.logBytes() - from.logBytes())
-        + (double) (to.offset() - from.offset()) * budget.entryOverheadBytes();
+        + (double) history.countEntries(from.offset(), to.offset()) * budget.entryOverheadBytes();
   }
 }

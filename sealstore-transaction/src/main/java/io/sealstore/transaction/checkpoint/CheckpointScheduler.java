@@ -128,7 +128,7 @@ final class CheckpointScheduler {
     this.publisher = new FilePublisher(context, appender);
     this.discards = new ConfirmingAppender(appender);
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
-    this.pace = CheckpointPace.create(settings, 0, diskPressure.getBudget());
+    this.pace = createPace();
     Metrics metrics = environment.getMetrics();
     this.startCounter = metrics.getCounter("checkpoint_starts", "Slices and tables started");
     this.takeoverCounter =
@@ -198,7 +198,7 @@ final class CheckpointScheduler {
     // A reader that is catching up would report the size of an old state.
     context.health().checkpointBytes = context.health().isReaderServing ? 1 + shardBytes : 0;
     checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
-    pace = CheckpointPace.create(settings, checkpointBytes, diskPressure.getBudget());
+    pace = createPace();
     context.health().slowdownPercent =
         (catalog.isComplete() && !needsTables(now)) || diskPressure.isFull()
             ? 0
@@ -226,11 +226,20 @@ final class CheckpointScheduler {
     discards.cancelAppends();
   }
 
+  private CheckpointPace createPace() {
+    return CheckpointPace.create(
+        settings,
+        checkpointBytes,
+        diskPressure.getBudget(),
+        context.layouts().getLayout().getReplication().history());
+  }
+
   private boolean canWrite(LogPoint now) {
     Layout layout = context.layouts().getLayout();
     // Checkpoints of an older format, which a generation would outrank, are in earlier epochs.
     boolean isCurrent =
         layout.isBootstrapped()
+            && layout.isPrimary()
             && now.offset() + 1 >= layout.startOffset()
             && (diskPressure.isFull()
                 ? context.health().isReaderServing

@@ -71,6 +71,14 @@ public final class CheckpointSet {
     return catalog.getReplayOffset(buckets);
   }
 
+  /**
+   * Returns the first offset after the start of the newest tables, or 0 unless they are a file. The
+   * log from there on has all manifests of their generation, whose files are not replaced yet.
+   */
+  public long getNewestReplayOffset() {
+    return catalog.getGeneration() == 0 ? 0 : catalog.getNewestTables().getStartOffset() + 1;
+  }
+
   /** Returns the offset of the highest manifest, below which no state is exact (rule 11), or 0. */
   public long getManifestOffset() {
     return catalog.getAnchorOffset();

@@ -115,10 +115,14 @@ final class LogTrimmer {
       dueOffset = Math.max(dueOffset, requestOffset + 1);
       dueDeletionOffset = anchorOffset;
     }
-    trimOffset = Math.max(trimOffset, leases.limitTrimOffset(Math.min(dueOffset, hold.offset())));
-    deletionOffset =
-        Math.max(
-            deletionOffset, Math.min(dueDeletionOffset, leases.limitTrimOffset(dueDeletionOffset)));
+    // Rule 19: the successor has yet to copy the end of this log, or an operator to export it.
+    if (!context.layouts().getLayout().getReplication().isFormerPrimary(appliedOffset)) {
+      trimOffset = Math.max(trimOffset, leases.limitTrimOffset(Math.min(dueOffset, hold.offset())));
+      deletionOffset =
+          Math.max(
+              deletionOffset,
+              Math.min(dueDeletionOffset, leases.limitTrimOffset(dueDeletionOffset)));
+    }
 
     // A storage node counts as repaired only after a list of files that covers the earlier epochs.
     long epochStartOffset = context.layouts().getLayout().startOffset() - 1;

@@ -106,6 +106,16 @@ public final class Gateway {
     }
   }
 
+  /** Tells clients whether this is a gateway of the primary, after that has changed (rule 19). */
+  public void publishRole() {
+    gatewayHealth.publishWeights();
+  }
+
+  /** Ends every call without an answer. */
+  public void disconnectClients() {
+    admission.disconnectClients();
+  }
+
   private void updateAvailability() {
     if (health.isStopping) {
       admission.setUnavailableDetail("the gateway is stopping");

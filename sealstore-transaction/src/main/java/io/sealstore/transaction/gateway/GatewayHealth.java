@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Sets this gateway's weight by one rule: it sends its clients away while it completes no commits,
@@ -98,9 +99,13 @@ final class GatewayHealth {
     context.health().gateway = new GatewayState(isStalled, weight, latencyWeight.getLatencyNanos());
     weightsByGatewayId.put(environment.getSelf().nodeId(), weight);
     admission.setWeights(
-        weightsByGatewayId.entrySet().stream()
-            .filter(entry -> entry.getValue() < GatewayWeight.FULL)
-            .map(entry -> new GatewayWeight(entry.getKey(), entry.getValue()))
+        Stream.concat(
+                weightsByGatewayId.entrySet().stream()
+                    .filter(entry -> entry.getValue() < GatewayWeight.FULL)
+                    .map(entry -> new GatewayWeight(entry.getKey(), entry.getValue())),
+                context.layouts().getLayout().getReplication().isStandalone()
+                    ? Stream.empty()
+                    : Stream.of(GatewayWeight.ofRole(context.isPrimary())))
             .toList(),
         /* isUrgent= */ mustMostClientsLeave);
   }
@@ -138,8 +143,9 @@ final class GatewayHealth {
         tickNanos,
         environment.getRandom().nextLong(DetectionTiming.HEARTBEAT_INTERVAL_NANOS / 2),
         /* probesAllShards= */ admission.requests.getWaitNanos() > 0);
-    // Commits that wait for disk space would wait at any gateway.
-    long commitStallNanos = diskPressure.isFull() ? 0 : batcher.appends.getStallNanos();
+    // Commits that wait for disk space, or in a former primary, would wait at any gateway.
+    long commitStallNanos =
+        diskPressure.isFull() || !context.isPrimary() ? 0 : batcher.appends.getStallNanos();
     stallNanos = Math.max(prober.getStallNanos(), commitStallNanos);
     totalStallNanos = Math.max(prober.getTotalStallNanos(), commitStallNanos);
 

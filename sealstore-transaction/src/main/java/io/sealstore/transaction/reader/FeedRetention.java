@@ -4,6 +4,7 @@ import io.sealstore.Position;
 import io.sealstore.StoredFeed;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.log.SharedHistory;
 import io.sealstore.protocol.message.AdminMessage.FeedsReply;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.transaction.FeedKeys;
@@ -37,12 +38,18 @@ final class FeedRetention implements VerdictArchive {
   private final NodeContext context;
   private final DiskPressureTracker diskPressure;
   private final ShardState state;
+  private final StandbyHold standby;
   private final LogMarks marks = new LogMarks();
 
-  FeedRetention(NodeContext context, DiskPressureTracker diskPressure, ShardState state) {
+  FeedRetention(
+      NodeContext context,
+      DiskPressureTracker diskPressure,
+      ShardState state,
+      StandbyHold standby) {
     this.context = context;
     this.diskPressure = diskPressure;
     this.state = state;
+    this.standby = standby;
   }
 
   @Override
@@ -52,7 +59,9 @@ final class FeedRetention implements VerdictArchive {
         feeds.stream().mapToLong(FeedRetention::getNextOffset).reduce(fromOffset, Math::min);
     return state
         .getHistory()
-        .exportPages(startOffset, mayWriteFeedFormats() ? marks.listMarks() : List.of());
+        .exportPages(
+            standby.isActive() ? Math.min(startOffset, standby.getNextOffset()) : startOffset,
+            standby.isActive() || mayWriteFeedFormats() ? marks.listMarks() : List.of());
   }
 
   @Override
@@ -71,11 +80,18 @@ final class FeedRetention implements VerdictArchive {
     long holdOffset = Long.MAX_VALUE;
     List<String> feedNames = new ArrayList<>();
     for (StoredFeed feed : state.getReplayer().listFeeds()) {
-      long offset = getNextOffset(feed) < safeOffset ? findHoldOffset(feed, now) : safeOffset;
+      long offset =
+          getNextOffset(feed) < safeOffset
+              ? findHoldOffset(getNextOffset(feed), feed.definition().retentionMillis(), now)
+              : safeOffset;
       if (offset < safeOffset) {
         holdOffset = Math.min(holdOffset, offset);
         feedNames.add(feed.definition().name());
       }
+    }
+    if (standby.isActive() && standby.getNextOffset() < safeOffset) {
+      long offset = findHoldOffset(standby.getNextOffset(), StandbyHold.RETENTION.toMillis(), now);
+      holdOffset = Math.min(holdOffset, Math.max(offset, standby.getErasedEndOffset()));
     }
     return new FeedHold(holdOffset, feedNames);
   }
@@ -107,12 +123,12 @@ final class FeedRetention implements VerdictArchive {
   }
 
   /** An overtaken feed keeps its retention too, so that a new scan can continue with the feed. */
-  private long findHoldOffset(StoredFeed feed, LogMark now) {
-    long expiredMillis = now.timeMillis() - feed.definition().retentionMillis();
+  private long findHoldOffset(long nextOffset, long retentionMillis, LogMark now) {
+    long expiredMillis = now.timeMillis() - retentionMillis;
     long offset =
         marks
             .findLastOfPrefix(
-                mark -> mark.offset() < getNextOffset(feed) || mark.timeMillis() <= expiredMillis)
+                mark -> mark.offset() < nextOffset || mark.timeMillis() <= expiredMillis)
             .map(mark -> mark.offset() + 1)
             .orElse(0L);
     return Math.max(
@@ -161,8 +177,10 @@ final class FeedRetention implements VerdictArchive {
   }
 
   private double countDiskBytes(LogMark from, LogMark to) {
+    SharedHistory history = context.layouts().getLayout().getReplication().history();
     return (to.logBytes() - from.logBytes())
-        + (double) (to.offset() - from.offset()) * diskPressure.getBudget().entryOverheadBytes();
+        + (double) history.countEntries(from.offset(), to.offset())
+            * diskPressure.getBudget().entryOverheadBytes();
   }
 
   private LogMark createMark() {

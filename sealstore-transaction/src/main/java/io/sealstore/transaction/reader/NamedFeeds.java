@@ -35,6 +35,7 @@ final class NamedFeeds {
   private final Supplier<ShardState> currentState;
   private final DiskPressureTracker diskPressure;
   private final ConfirmingAppender appender;
+  private final StandbyHold standby;
   private final Metrics.Counter archiveCounter;
   private @Nullable FeedRetention retention;
   private boolean isAppending;
@@ -49,6 +50,7 @@ final class NamedFeeds {
     this.currentState = currentState;
     this.diskPressure = new DiskPressureTracker(environment);
     this.appender = new ConfirmingAppender(new LogAppender(context));
+    this.standby = new StandbyHold(context);
     Metrics metrics = environment.getMetrics();
     this.archiveCounter =
         metrics.getCounter("feed_archives", "Entries of verdicts that this reader has appended");
@@ -67,8 +69,12 @@ final class NamedFeeds {
 
   /** Must precede each restore. */
   VerdictArchive createRetention() {
-    retention = new FeedRetention(context, diskPressure, currentState.get());
+    retention = new FeedRetention(context, diskPressure, currentState.get(), standby);
     return retention;
+  }
+
+  void handleCheckpointRequest(long offset) {
+    standby.handleCheckpointRequest(offset);
   }
 
   /** Receives every replayed entry of the kind {@code VERDICT_ARCHIVE}. */
@@ -89,8 +95,9 @@ final class NamedFeeds {
     if (!isServing()
         || state.getHistory().getSizeBytes() < (long) MEMORY_PAGE_COUNT * settings.stepBytes()
         || retention == null
-        || !retention.mayWriteFeedFormats()
-        || diskPressure.isFull()) {
+        || !(retention.mayWriteFeedFormats() || standby.isGrowing())
+        || diskPressure.isFull()
+        || !context.isPrimary()) {
       dueNanos = nowNanos;
       return;
     }

@@ -235,7 +235,10 @@ public final class Reader {
       state.recordServing();
       reads.answerRequests(state);
       // A deferred write may have renewed a record that looks due, and no conflict would show it.
-      if (state.isLoaded() && !state.getReplayer().isFenced() && !state.isCorrupt()) {
+      if (context.isPrimary()
+          && state.isLoaded()
+          && !state.getReplayer().isFenced()
+          && !state.isCorrupt()) {
         purges.continuePurges(state);
       }
     } else {
@@ -335,6 +338,8 @@ public final class Reader {
       }
       if (kind == EntryKind.PAYLOAD_PART || kind == EntryKind.CHECKPOINT_CHUNK) {
         state.getHistory().addBulkOffset(offset);
+      } else if (kind == EntryKind.CHECKPOINT_REQUEST) {
+        feeds.handleCheckpointRequest(offset);
       }
       if (kind == EntryKind.VERDICT_ARCHIVE) {
         feeds.handleEntry(epoch, offset, entry);
@@ -351,7 +356,7 @@ public final class Reader {
 
     @Override
     public void handleGap(long lastOffset) {
-      state.skipGap(lastOffset);
+      state.skipGap(lastOffset, context.layouts().getLayout().getReplication().history());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.SharedHistory;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
@@ -195,13 +196,15 @@ final class ShardState implements AutoCloseable {
     recordAppliedOffset(offset);
   }
 
-  /** Applies the no-ops through {@code lastOffset}. No change feed continues across them. */
-  void skipGap(long lastOffset) {
+  /** Applies the no-ops through {@code lastOffset}. A change feed crosses only a failover's gap. */
+  void skipGap(long lastOffset, SharedHistory sharedHistory) {
+    if (sharedHistory.countEntries(appliedOffset, lastOffset) > 0) {
+      history.discardBelow(lastOffset + 1);
+    }
     appliedOffset = Math.max(appliedOffset, lastOffset - verdictDigests.length);
     while (appliedOffset < lastOffset) {
       recordAppliedOffset(appliedOffset + 1);
     }
-    history.discardBelow(lastOffset + 1);
   }
 
   /**

@@ -147,6 +147,10 @@ final class VerdictService {
   }
 
   private VerdictRange collectRange(VerdictHistory history, long fromOffset, long endOffset) {
+    long gapEndOffset = releases.skipGap(fromOffset);
+    if (gapEndOffset > fromOffset) {
+      return VerdictRange.ofGap(fromOffset, Math.min(endOffset, gapEndOffset));
+    }
     long limit = Math.min(endOffset, fromOffset + MAX_PAGE_OFFSETS);
     limit = Math.min(limit, releases.getEpochEndOffset(fromOffset));
     var noOpOffsets = new LongArrayList();

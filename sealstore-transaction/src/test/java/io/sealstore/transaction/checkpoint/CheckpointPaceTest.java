@@ -3,8 +3,10 @@ package io.sealstore.transaction.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.sealstore.protocol.log.SharedHistory;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,11 +41,22 @@ class CheckpointPaceTest {
     assertThat(pace.computeSlowdownPercent(ORIGIN, new LogPoint(1, 100 * GIGABYTE))).isEqualTo(100);
   }
 
+  @Test
+  void countsNoEntriesInGapOfFailover() {
+    long endOffset = 1L << 42;
+    var history = new SharedHistory(2, 0, List.of(new SharedHistory.LostRange(1, 10, endOffset)));
+    var pace =
+        CheckpointPace.create(CheckpointSettings.DEFAULT, GIGABYTE, createBudget(100), history);
+
+    assertThat(pace.computeSlowdownPercent(ORIGIN, new LogPoint(endOffset + 10, 1000))).isZero();
+  }
+
   private static DiskBudget createBudget(long capacityGigabytes) {
     return new DiskBudget(capacityGigabytes * GIGABYTE, 0, 0, 4096, 0, new long[0], 0);
   }
 
   private static CheckpointPace createPace(long dataGigabytes, DiskBudget budget) {
-    return CheckpointPace.create(CheckpointSettings.DEFAULT, dataGigabytes * GIGABYTE, budget);
+    return CheckpointPace.create(
+        CheckpointSettings.DEFAULT, dataGigabytes * GIGABYTE, budget, SharedHistory.NONE);
   }
 }

@@ -65,7 +65,9 @@ final class ReaderCluster implements AutoCloseable {
             topology
                 .getNodeIds(Role.READER)
                 .forEach(nodeId ->
-                    operator.getPeer(nodeId).send(new TrimLimit("layout", Long.MAX_VALUE))));
+                    operator
+                        .getPeer(nodeId)
+                        .send(new TrimLimit("layout", Long.MAX_VALUE, /* standbyOffset= */ 0))));
   }
 
   static String getReaderId(int shard, int replica) {

@@ -48,6 +48,8 @@ public final class AccessPolicy {
           entry(AdminMessage.AcceptLossRequest.class, ADMIN),
           entry(AdminMessage.FinalizeRequest.class, ADMIN),
           entry(AdminMessage.DrainRequest.class, ADMIN),
+          entry(AdminMessage.ReplicationRequest.class, ADMIN),
+          entry(AdminMessage.TermKeyRequest.class, ADMIN),
           entry(AdminMessage.ReloadRequest.class, ADMIN),
           entry(AdminMessage.ResetTimeRequest.class, ADMIN),
           entry(AdminMessage.ImportTimeRequest.class, ADMIN),

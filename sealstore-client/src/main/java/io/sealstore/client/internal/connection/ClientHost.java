@@ -35,6 +35,11 @@ public interface ClientHost {
     return false;
   }
 
+  /** Returns whether a request that only a primary serves waits for one, or else fails at once. */
+  default boolean waitsForPrimary() {
+    return true;
+  }
+
   /** Returns why {@code peer} was disconnected, for error messages. */
   default String describeDisconnect(Peer peer) {
     return "the connection to " + peer + " ended";

@@ -367,7 +367,10 @@ public final class RequestDispatcher {
   private void handleRefusal(Request request, Refusal refusal) {
     refusals.increment();
     request.recordRefusal(refusal);
-    if (!RefusalPolicy.failIfFinal(request, refusal)) {
+    if (!host.waitsForPrimary() && refusal.detail().startsWith(Refusal.NOT_PRIMARY_PREFIX)) {
+      // Like a deadline, this says nothing about the request or its earlier copies.
+      request.handleFailure(Reason.TIMEOUT, refusal.detail());
+    } else if (!RefusalPolicy.failIfFinal(request, refusal)) {
       resendAfterBackoff(request);
     }
   }

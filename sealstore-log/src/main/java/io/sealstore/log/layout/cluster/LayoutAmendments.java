@@ -2,9 +2,14 @@ package io.sealstore.log.layout.cluster;
 
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogHistory;
+import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.ReplicationChange;
+import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
+import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What operators and gateways have asked one layout server to state in the next layout. It is not
@@ -14,9 +19,11 @@ public final class LayoutAmendments {
   private final int bootstrapVersion;
   private int minVersion;
   private long minStartOffset;
-  private boolean isBootstrapForRestore;
+  private BootstrapRequest bootstrap = new BootstrapRequest(0);
   private Witness reportedWitness = Witness.NONE;
   private Witness acceptedWitness = Witness.NONE;
+  private @Nullable ReplicationChange replicationChange;
+  private SignedTerm laterTerm = SignedTerm.NONE;
 
   LayoutAmendments(int bootstrapVersion) {
     this.bootstrapVersion = bootstrapVersion;
@@ -37,8 +44,8 @@ public final class LayoutAmendments {
     minStartOffset = Math.max(minStartOffset, offset);
   }
 
-  public void setBootstrapForRestore(boolean isForRestore) {
-    isBootstrapForRestore = isForRestore;
+  public void setBootstrap(BootstrapRequest request) {
+    bootstrap = request;
   }
 
   public void reportLoss(Witness lostWitness) {
@@ -49,6 +56,16 @@ public final class LayoutAmendments {
     acceptedWitness = lostWitness;
   }
 
+  public void changeReplication(ReplicationChange change) {
+    replicationChange = change;
+  }
+
+  public void reportTerm(Layout layout, SignedTerm term) {
+    if (layout.getReplication().isSupersededBy(term)) {
+      laterTerm = term;
+    }
+  }
+
   /** Returns why {@code layout} must be replaced, if a request is pending. */
   public Optional<String> findPendingReason(Layout layout) {
     if (isLossPending(layout.history())) {
@@ -57,10 +74,18 @@ public final class LayoutAmendments {
     if (isAcceptancePending(layout.history())) {
       return Optional.of("an operator accepts a loss of commits");
     }
+    if (layout.getReplication().isSupersededBy(laterTerm)) {
+      return Optional.of("another cluster is the primary of term=" + laterTerm.term());
+    }
+    if (replicationChange != null && replicationChange.epoch() == layout.epoch()) {
+      Replication next = replicationChange.next();
+      return Optional.of(
+          "the replication changes with mode=" + next.mode() + " and term=" + next.term());
+    }
     if (layout.clusterVersion() < minVersion) {
       return Optional.of("an operator finalizes the upgrade to clusterVersion=" + minVersion);
     }
-    return layout.startOffset() < minStartOffset
+    return layout.startOffset() < minStartOffset && layout.isPrimary()
         ? Optional.of("a restore advances the offsets")
         : Optional.empty();
   }
@@ -72,7 +97,11 @@ public final class LayoutAmendments {
       history = history.withWitnessKey(secretRandom.nextLong(1, Long.MAX_VALUE));
     }
     if (proposal.epoch() == 1) {
-      history = history.withAwaitedRestore(isBootstrapForRestore);
+      history =
+          history
+              .withAwaitedRestore(bootstrap.isForRestore())
+              .withReplication(
+                  bootstrap.isForStandby() ? Replication.UNPAIRED_STANDBY : Replication.NONE);
     } else if (isLossPending(history)) {
       history = history.withLoss(reportedWitness);
     } else if (isAcceptancePending(history)) {
@@ -80,10 +109,24 @@ public final class LayoutAmendments {
     }
     int version =
         proposal.epoch() == 1 ? bootstrapVersion : Math.max(proposal.clusterVersion(), minVersion);
-    return proposal
-        .withHistory(history)
-        .withClusterVersion(version)
-        .withMinStartOffset(minStartOffset);
+    Layout amended =
+        amendReplication(proposal.withHistory(history).withClusterVersion(version), secretRandom);
+    return proposal.isPrimary() && amended.isPrimary()
+        ? amended.withMinStartOffset(minStartOffset)
+        : amended;
+  }
+
+  private Layout amendReplication(Layout proposal, RandomGenerator secretRandom) {
+    Layout amended = replicationChange == null ? proposal : replicationChange.amendLayout(proposal);
+    Replication next = amended.getReplication();
+    if (proposal.getReplication().isSupersededBy(laterTerm)) {
+      return proposal.withHistory(
+          proposal.history().withReplication(proposal.getReplication().toDeposed()));
+    }
+    if (next.isPaired() && next.history().termKey() == LogHistory.NO_KEY) {
+      next = next.withHistory(next.history().withTermKey(secretRandom.nextLong(1, Long.MAX_VALUE)));
+    }
+    return amended.withHistory(amended.history().withReplication(next));
   }
 
   private boolean isLossPending(LogHistory history) {

@@ -11,6 +11,7 @@ import io.sealstore.protocol.log.LogHistory;
 import io.sealstore.protocol.log.LogHistory.Timeline;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.Segment;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -128,8 +129,15 @@ public record AcceptorState(
             "layout",
             new Envelope<>(AcceptorState.class, FORMAT_VERSION, owner)
                 .withEarlierVersion(1, Version1.class, Version1::upgradeState)
-                .withEarlierVersion(2, Version2.class, Version2::upgradeState))
+                .withEarlierVersion(2, Version2.class, Version2::upgradeState)
+                .withClusterVersion(
+                    Replication.FIRST_VERSION, AcceptorState.class, AcceptorState::hasReplication))
         .withSecondCopy();
+  }
+
+  private boolean hasReplication() {
+    return !layout.getReplication().isStandalone()
+        || !acceptedLayout.getReplication().isStandalone();
   }
 
   AcceptorState withStartRecord(Member self) {

@@ -6,6 +6,7 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogHistory;
 import io.sealstore.protocol.log.LogHistory.Timeline;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class SealMerge {
   private final long releasedOffset;
   private final long witnessedOffset;
   private final long startOffset;
-  private final long endOffset;
+  private long endOffset;
   private final long[] markerOffsets;
   private final long[] noOpOffsets;
   private @Nullable Problem refusal;
@@ -69,8 +70,15 @@ final class SealMerge {
     for (int stripeIndex = 0; stripeIndex < stripeCount; stripeIndex++) {
       mergeStripe(stripeIndex, repliesByStripe.get(stripeIndex));
     }
+    long[] holeOffsets = holes.build().toArray();
+    // Rule 19: the primary has an entry where a standby has a hole.
+    if (layout.getReplication().mode() == Replication.Mode.STANDBY) {
+      endOffset = Arrays.stream(holeOffsets).reduce(endOffset, Math::min);
+      copies.removeIf(copy -> copy.offset() >= endOffset);
+    }
     noOpOffsets =
-        LongStream.concat(Arrays.stream(markerOffsets), holes.build())
+        LongStream.concat(Arrays.stream(markerOffsets), Arrays.stream(holeOffsets))
+            .filter(offset -> offset < endOffset)
             .sorted()
             .distinct()
             .toArray();

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.status;
 
+import io.sealstore.protocol.log.MirrorHealth;
 import io.sealstore.protocol.runtime.Metrics;
 
 /** Publishes a layout server's view of the whole cluster as metrics. */
@@ -19,6 +20,14 @@ public final class ClusterGauges {
         "cluster_commits_lost",
         "1 if a witness proves a loss of acknowledged commits that no operator has accepted",
         () -> reporter.createStatus().layout().history().hasLoss() ? 1 : 0);
+    metrics.setGauge(
+        "cluster_primary",
+        "1 unless the cluster is a standby or deposed",
+        () -> reporter.createStatus().layout().isPrimary() ? 1 : 0);
+    metrics.setGauge(
+        "cluster_standby_lag_millis",
+        "Time by which this standby is behind its primary, or else 0",
+        () -> reporter.createStatus().findMirror().map(MirrorHealth::lagMillis).orElse(0L));
     metrics.setGauge(
         "cluster_problems",
         "Problems that 'sealstore status' lists",

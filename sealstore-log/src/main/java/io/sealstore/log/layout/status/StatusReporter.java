@@ -20,7 +20,6 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.log.LogHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +110,7 @@ public final class StatusReporter {
             .mapToLong(node -> node.health().storage().trimOffset())
             .reduce(layout.trimOffset(), Math::max);
     return new ClusterStatus(
-        layout.withHistory(layout.history().withWitnessKey(LogHistory.NO_KEY)),
+        layout.withHistory(layout.history().withoutKeys()),
         isAvailable,
         isFullyReplicated,
         progress.getWatermark(),

@@ -7,6 +7,7 @@ import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.message.LayoutMessage.TrimLimit;
@@ -55,7 +56,11 @@ public final class TrimLeases {
       removeExpiredLeases();
       long offset =
           leasesById.values().stream().mapToLong(Lease::offset).min().orElse(Long.MAX_VALUE);
-      sender.send(new TrimLimit(environment.getSelf().nodeId(), offset));
+      Replication replication = cluster.getLayout().getReplication();
+      Lease standby = replication.isPaired() ? leasesById.get(replication.peer().logId()) : null;
+      sender.send(
+          new TrimLimit(
+              environment.getSelf().nodeId(), offset, standby == null ? 0 : standby.offset()));
     }
   }
 

@@ -229,6 +229,12 @@ public final class AdmissionControl {
     }
   }
 
+  public void disconnectClients() {
+    sessions.values().stream()
+        .sorted(Comparator.comparingLong(session -> session.id))
+        .forEachOrdered(session -> session.client.disconnect());
+  }
+
   public void sendWeights(ClientSession session, long requestId) {
     session.weights = weights;
     session.client.send(new Pong(requestId, weights));

@@ -70,7 +70,7 @@ final class ChangePageRead {
     this.latestPosition = verdicts.snapshot();
     this.latestLogTimeMillis = verdicts.logTimeMillis();
     this.changes = new ChangeCollector(batch, request);
-    this.nextOffset = range.fromOffset();
+    this.nextOffset = range.isGap() ? range.toOffset() : range.fromOffset();
     this.onReply = onReply;
   }
 

@@ -52,6 +52,7 @@ public final class LogTicker {
   private record Waiter(
       long timeMillis, long arrivalNanos, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {}
 
+  private final NodeContext context;
   private final Environment environment;
   private final BarrierClock clock;
   private final ReaderPool readers;
@@ -71,6 +72,7 @@ public final class LogTicker {
       BarrierClock clock,
       ReaderPool readers,
       DiskPressureTracker diskPressure) {
+    this.context = context;
     this.environment = context.environment();
     this.clock = clock;
     this.readers = readers;
@@ -104,9 +106,12 @@ public final class LogTicker {
   }
 
   private boolean isWaitOver(Waiter waiter) {
-    return readers.getLogTimeMillis() >= waiter.timeMillis()
-        || !diskPressure.acceptsDeletes()
-        || hasTimedOut(waiter);
+    return readers.getLogTimeMillis() >= waiter.timeMillis() || !canAppend() || hasTimedOut(waiter);
+  }
+
+  /** A standby appends nothing, so its reads too return an overdue record. */
+  private boolean canAppend() {
+    return diskPressure.acceptsDeletes() && context.isPrimary();
   }
 
   private boolean hasTimedOut(Waiter waiter) {
@@ -128,9 +133,7 @@ public final class LogTicker {
   }
 
   private void startTickIfDue(long roundStartNanos) {
-    if (mayStartTick(roundStartNanos)
-        && diskPressure.acceptsDeletes()
-        && (!waiters.isEmpty() || isRecordDue())) {
+    if (mayStartTick(roundStartNanos) && canAppend() && (!waiters.isEmpty() || isRecordDue())) {
       tickCount.increment();
       runningTicks.add(new Tick(roundStartNanos));
       appender.startAppend(runningTicks.getLast(), GRANT_TIMEOUT_NANOS);

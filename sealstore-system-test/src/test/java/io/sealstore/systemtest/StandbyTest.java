@@ -1,0 +1,136 @@
+package io.sealstore.systemtest;
+
+import static io.sealstore.systemtest.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.tools.local.LocalTopology;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A primary and its standby as processes, driven through the commands of the manual. */
+class StandbyTest {
+  private static final String INCREMENT_PROGRAM =
+      """
+      import subprocess, sys, sealstore
+      east_url, west_url, west_file = sys.argv[1:]
+      client = sealstore.Client([east_url, west_url])
+      key = sealstore.Key("sales", "count")
+      def increment(transaction):
+          value = transaction.get(key)
+          transaction.put(key, b"%d" % (int(value or 0) + 1))
+      promotion = subprocess.Popen(
+          ["bin/sealstore", "standby", "promote", "--config", west_file], stdout=subprocess.DEVNULL)
+      count = 0
+      is_running = True
+      while is_running:
+          is_running = promotion.poll() is None
+          client.run_transaction(increment)
+          count += 1
+      print(promotion.returncode, int(client.get_records([key])[0].value) - count)
+      """;
+
+  @TempDir private Path directory;
+
+  @Test
+  void demoKeepsTheHistoryThroughAllPromotions() throws Exception {
+    JsonNode result =
+        runCommand(
+                "standby",
+                "demo",
+                "--dir=" + directory,
+                "--duration=2",
+                "--rate=200",
+                "--clients=8",
+                "--json")
+            .parseJson();
+
+    assertThat(result.at("/history/valid").asBoolean()).isTrue();
+    assertThat(result.get("lostCommitCount").asInt()).isPositive();
+    assertThat(result.get("unexportedCommitCount").asInt()).isZero();
+  }
+
+  @Test
+  void httpClientFollowsSwitchover() throws Exception {
+    try (var east = createCluster("east");
+        var west = createCluster("west")) {
+      east.startNodes();
+      startWithOptions(west, "--for-standby");
+      runStandby(west, "start", "--primary", east.getClusterFile()).assertSuccess();
+      HttpEndpoint westEndpoint = HttpEndpoint.ofNode(west, "gateway-1");
+      JsonNode refusal =
+          westEndpoint
+              .postJson(
+                  "/v1/commit",
+                  Map.of("deletes", List.of(Map.of("table", "seat", "partitionKey", "a"))))
+              .assertError(503, "unavailable", "not_applied");
+      assertThat(refusal.toString()).contains("NOT_PRIMARY");
+
+      String eastUrl = HttpEndpoint.ofNode(east, "gateway-1").url();
+      CommandResult result =
+          PythonClientTest.runPython(
+              eastUrl,
+              "-c",
+              INCREMENT_PROGRAM,
+              eastUrl,
+              westEndpoint.url(),
+              west.getClusterFile().toString());
+
+      assertThat(result.assertSuccess()).as("exit code and surplus increments").isEqualTo("0 0\n");
+      assertThat(east.fetchStatus().at("/replication/mode").asString()).isEqualTo("standby");
+    }
+  }
+
+  @Test
+  void forcedFailoverWithTlsExportsLostCommitAndDeposesFormerPrimary() throws Exception {
+    try (var east = createCluster("east");
+        var west = createCluster("west")) {
+      startWithOptions(east, "--tls");
+      startWithOptions(west, "--for-standby", "--authority-of=" + east.getClusterFile());
+      east.runSubcommand("put", "seat", "a", "--value=copied").assertSuccess();
+      runStandby(west, "start", "--primary", east.getClusterFile()).assertSuccess();
+      runStandby(west, "promote", "--force").assertFailure("--confirm-primary-stopped");
+      runStandby(west, "promote", "--force", "--confirm-primary-stopped")
+          .assertFailure("the primary is available");
+      west.killNodes();
+      east.runSubcommand("put", "seat", "a", "--value=lost").assertSuccess();
+      east.killNodes();
+      west.startNodes();
+
+      runStandby(west, "promote", "--force", "--confirm-primary-stopped").assertSuccess();
+
+      assertThat(west.runSubcommand("get", "seat", "a").assertSuccess()).contains("copied");
+      east.startNodes();
+      Path lostFile = directory.resolve("lost.jsonl");
+      runStandby(east, "export-lost", "--primary", west.getClusterFile(), "--to", lostFile)
+          .assertSuccess();
+      assertThat(Files.readAllLines(lostFile)).singleElement().asString().contains("\"lost\"");
+      assertThat(east.fetchStatus().at("/replication/mode").asString()).isEqualTo("deposed");
+    }
+  }
+
+  private ProcessCluster createCluster(String name) throws Exception {
+    return new ProcessCluster(directory.resolve(name), LocalTopology.createDefault(0));
+  }
+
+  private static void startWithOptions(ProcessCluster cluster, String... options) throws Exception {
+    runCommand(Stream.concat(Stream.of(cluster.getStartArguments()), Stream.of(options)).toArray())
+        .assertSuccess();
+  }
+
+  private static CommandResult runStandby(ProcessCluster cluster, Object... arguments)
+      throws Exception {
+    return runCommand(
+        Stream.of(
+                Stream.<Object>of("standby"),
+                Stream.of(arguments),
+                Stream.<Object>of("--config=" + cluster.getClusterFile()))
+            .flatMap(stream -> stream)
+            .toArray());
+  }
+}

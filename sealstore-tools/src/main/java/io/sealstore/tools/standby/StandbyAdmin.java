@@ -1,0 +1,219 @@
+package io.sealstore.tools.standby;
+
+import io.sealstore.Position;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.MirrorHealth;
+import io.sealstore.protocol.log.RemoteCluster;
+import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.ReplicationChange;
+import io.sealstore.protocol.log.SharedHistory.LostRange;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.backup.StartOffsets;
+import io.sealstore.transaction.standby.RoleChanges;
+import io.sealstore.transaction.standby.RoleChanges.Step;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the steps of {@link RoleChanges}. Each command can be interrupted and repeated. */
+public final class StandbyAdmin implements AutoCloseable {
+  /**
+   * What a forced failover may have lost.
+   *
+   * @param lastCopiedPosition the former primary's commits above it are lost
+   * @param lastCopiedTime the log time there, unless an earlier run has promoted the cluster
+   * @param primaryPosition the last that the standby has heard of, if it has heard of any
+   * @param silenceMillis for how long the standby had not heard from the primary, if it knows
+   */
+  public record Loss(
+      long lastCopiedPosition,
+      @Nullable String lastCopiedTime,
+      @Nullable Long primaryPosition,
+      @Nullable Long silenceMillis) {}
+
+  /**
+   * The cluster is the primary of {@code term}, which began with {@code loss} if it was forced.
+   *
+   * @param alreadyPrimary whether it was the primary before this command
+   */
+  public record Promotion(long term, boolean alreadyPrimary, @Nullable Loss loss) {}
+
+  private interface Planner {
+    Step planStep() throws IOException, InterruptedException;
+  }
+
+  private final ClientConfig config;
+  private final Duration timeout;
+  private final PairedCluster standby;
+
+  /** {@code config} is that of the standby, with the access of an administrator. */
+  public StandbyAdmin(ClientConfig config, Duration timeout) throws IOException {
+    this.config = config;
+    this.timeout = timeout;
+    this.standby = PairedCluster.connect(config);
+  }
+
+  /** Returns when the standby has caught up. It keeps copying after a timeout too. */
+  public void startStandby(ClientConfig primaryConfig) throws IOException, InterruptedException {
+    try (var primary = PairedCluster.connect(primaryConfig)) {
+      checkCredentials(primary.getNodes());
+      runSteps(
+          primary,
+          () ->
+              RoleChanges.planStart(
+                  standby.fetchStatus(),
+                  standby.getNodes(),
+                  primary.fetchStatus(),
+                  primary.getNodes(),
+                  primary.fetchTermKey()));
+    }
+  }
+
+  /** Makes the standby the primary, and the primary its standby, without a loss. */
+  public Promotion switchOver() throws IOException, InterruptedException {
+    ClusterStatus before = standby.fetchStatus();
+    try (var primary = connectPeer()) {
+      long firstTerm = before.layout().getReplication().term();
+      runSteps(
+          primary,
+          () -> {
+            var primaryStatus = primary.requestStatus();
+            ClusterStatus status = standby.fetchStatus();
+            if (!status.layout().isPrimary()
+                && status.layout().getReplication().term() > firstTerm) {
+              return new RoleChanges.Refuse(
+                  "the standby could not copy the end of the log in time, and has handed back; see its status");
+            }
+            Step step =
+                RoleChanges.planSwitchover(
+                    status, status.layout().isPrimary() ? Optional.empty() : primaryStatus.join());
+            return step instanceof RoleChanges.ChangePrimary
+                ? compareDigests(primary, status.watermark() - 1).orElse(step)
+                : step;
+          });
+    }
+    return describePromotion(before);
+  }
+
+  /** Makes the standby the primary of a new history, with the commits that it has copied. */
+  public Promotion failOver() throws IOException, InterruptedException {
+    try (var primary = connectPeer();
+        var admin = new ClusterAdmin(config)) {
+      var primaryStatus = primary.requestStatus();
+      ClusterStatus before = standby.fetchStatus();
+      Instant now = Instant.ofEpochMilli(admin.fetchTimeMillis());
+      long historyId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+      runSteps(
+          primary,
+          () -> {
+            ClusterStatus status = standby.fetchStatus();
+            return RoleChanges.planFailover(
+                status,
+                primaryStatus.join(),
+                historyId,
+                StartOffsets.chooseStartOffset(now, now, status.watermark()));
+          });
+      return describePromotion(before);
+    }
+  }
+
+  @Override
+  public void close() {
+    standby.close();
+  }
+
+  private void runSteps(PairedCluster primary, Planner planner)
+      throws IOException, InterruptedException {
+    Polling.waitUntil(
+        timeout,
+        () ->
+            switch (planner.planStep()) {
+              case RoleChanges.Finish _ -> Optional.empty();
+              case RoleChanges.Refuse refusal -> throw new IOException(refusal.reason());
+              case RoleChanges.Wait wait -> Optional.of(wait.reason());
+
+              case RoleChanges.ChangePrimary step -> sendChange(primary, step.change());
+              case RoleChanges.ChangeStandby step -> sendChange(standby, step.change());
+            });
+  }
+
+  private static Optional<String> sendChange(PairedCluster cluster, ReplicationChange change) {
+    cluster.sendChange(change);
+    return Optional.of(
+        "clusterId=%s has not ended epoch=%d; see its status"
+            .formatted(cluster.getNodes().clusterId(), change.epoch()));
+  }
+
+  private PairedCluster connectPeer() throws IOException {
+    return new PairedCluster(
+        standby.fetchStatus().layout().getReplication().peer(),
+        config.toClusterAddresses().credentials());
+  }
+
+  /** The nodes of each cluster reach the other with their own credentials. */
+  private void checkCredentials(RemoteCluster primaryNodes) throws IOException {
+    try (var primary = new PairedCluster(primaryNodes, config.toClusterAddresses().credentials())) {
+      if (primary.requestStatus().join().isEmpty()) {
+        throw new IOException(
+            "the primary does not accept the standby's credentials; both clusters need TLS with one authority, or none. Create the standby with --authority-of");
+      }
+    }
+  }
+
+  /** Readers keep no digests for an offset before their checkpoint, or in a gap. */
+  private Optional<Step> compareDigests(PairedCluster primary, long offset) {
+    if (offset < Layout.FIRST_OFFSET) {
+      return Optional.empty();
+    }
+    var primaryDigests = primary.requestDigests(offset);
+    return standby
+        .requestDigests(offset)
+        .join()
+        .flatMap(own ->
+            primaryDigests
+                .join()
+                .filter(other -> !other.equals(own))
+                .map(other ->
+                    new RoleChanges.Refuse(
+                        "the standby has "
+                            + own
+                            + ", but the primary has "
+                            + other
+                            + "; nothing was changed")));
+  }
+
+  private Promotion describePromotion(ClusterStatus before) throws IOException {
+    boolean wasPrimary = before.layout().isPrimary();
+    Replication replication = standby.fetchStatus().layout().getReplication();
+    List<LostRange> ranges = replication.history().lostRanges();
+    if (ranges.isEmpty() || ranges.getLast().startOffset() != replication.termStartOffset()) {
+      return new Promotion(replication.term(), wasPrimary, null);
+    }
+    Optional<ClusterStatus> status = Optional.of(before).filter(_ -> !wasPrimary);
+    Optional<MirrorHealth> mirror =
+        status.flatMap(ClusterStatus::findMirror).filter(health -> health.primaryWatermark() > 0);
+    long timeMillis =
+        status.stream()
+            .flatMap(found -> found.nodes().stream())
+            .mapToLong(node -> node.health().reader().logTimeMillis())
+            .max()
+            .orElse(0);
+    return new Promotion(
+        replication.term(),
+        wasPrimary,
+        new Loss(
+            Position.getSnapshotAt(replication.termStartOffset() - 1),
+            timeMillis == 0 ? null : Instant.ofEpochMilli(timeMillis).toString(),
+            mirror
+                .map(health -> Position.getSnapshotAt(health.primaryWatermark() - 1))
+                .orElse(null),
+            mirror.map(MirrorHealth::silenceMillis).orElse(null)));
+  }
+}

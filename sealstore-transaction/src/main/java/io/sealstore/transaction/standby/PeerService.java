@@ -1,0 +1,111 @@
+package io.sealstore.transaction.standby;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.sequencer.CopyTarget;
+import io.sealstore.log.sequencer.Sequencer;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.MirrorHealth;
+import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.message.FileMessage.FileStored;
+import io.sealstore.protocol.message.FileMessage.ReadUpload;
+import io.sealstore.protocol.message.LayoutMessage.TermNotice;
+import io.sealstore.protocol.message.LogMessage.Anchor;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
+import io.sealstore.protocol.runtime.RemoteConnection;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the sequencer of a paired cluster reach the other one: as a {@link Mirror} in a standby,
+ * and after a failover to depose the former primary (rule 19). The log's failover thereby covers
+ * both.
+ */
+public final class PeerService {
+  private final NodeContext context;
+  private final Environment environment;
+  private final Sequencer sequencer;
+
+  private @Nullable Mirror mirror;
+  private @Nullable LagMeter lag;
+  private @Nullable RemoteConnection formerPrimary;
+  private boolean hasHandlers;
+
+  /** Must follow the creation of {@code sequencer}, which has to learn each layout first. */
+  public PeerService(NodeContext context, Sequencer sequencer) {
+    this.context = context;
+    this.environment = context.environment();
+    this.sequencer = sequencer;
+    context.layouts().addListener(this::handleLayout);
+    environment.addShutdownHandler(this::closeConnections);
+  }
+
+  private void handleLayout(Layout layout) {
+    closeConnections();
+    Replication replication = layout.getReplication();
+    CopyTarget target = sequencer.findCopyTarget();
+    if (target != null) {
+      lag = lag == null ? new LagMeter(environment) : lag;
+      mirror = new Mirror(context, target, lag);
+      context.health().mirror = mirror::createHealth;
+      addHandlers();
+      return;
+    }
+    lag = null;
+    if (layout.isPrimary()
+        && !replication.history().lostRanges().isEmpty()
+        && layout.sequencer().equals(environment.getSelf())) {
+      formerPrimary = announceTerm(replication);
+    }
+  }
+
+  private RemoteConnection announceTerm(Replication replication) {
+    RemoteConnection connection = environment.connectCluster(replication.peer());
+    Environment remote = connection.getEnvironment();
+    var notice = new TermNotice(replication.signTerm());
+    List<String> nodeIds = replication.peer().toTopology().getNodeIds(Role.LAYOUT);
+    remote.scheduleRepeatedly(
+        Timing.RETRY_INTERVAL_NANOS,
+        () -> nodeIds.forEach(nodeId -> remote.getPeer(nodeId).send(notice)));
+    return connection;
+  }
+
+  /** Only a node that has been a mirror has them. */
+  private void addHandlers() {
+    if (hasHandlers) {
+      return;
+    }
+    hasHandlers = true;
+    // A reader on this node would answer that it lacks the file.
+    environment.addMessageFilter(ReadUpload.class, (_, _) -> mirror == null);
+    environment.addMessageHandler(
+        ReadUpload.class,
+        (sender, read) -> runIfMirror(active -> active.handleReadUpload(sender, read)));
+    environment.addMessageHandler(
+        FileStored.class, (_, stored) -> runIfMirror(active -> active.handleFileStored(stored)));
+    environment.addMessageHandler(
+        Anchor.class, (_, anchor) -> runIfMirror(active -> active.handleAnchor(anchor)));
+    environment.addFlushHandler(FlushStage.MIRROR_WRITES, () -> runIfMirror(Mirror::copyItems));
+    environment.scheduleRepeatedly(
+        Timing.RETRY_INTERVAL_NANOS, () -> runIfMirror(Mirror::retryRequests));
+  }
+
+  private void runIfMirror(Consumer<Mirror> action) {
+    if (mirror != null) {
+      action.accept(mirror);
+    }
+  }
+
+  private void closeConnections() {
+    runIfMirror(Mirror::close);
+    mirror = null;
+    context.health().mirror = () -> MirrorHealth.NONE;
+    if (formerPrimary != null) {
+      formerPrimary.close();
+      formerPrimary = null;
+    }
+  }
+}

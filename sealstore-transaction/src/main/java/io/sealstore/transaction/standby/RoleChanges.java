@@ -1,0 +1,240 @@
+package io.sealstore.transaction.standby;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogHistory;
+import io.sealstore.protocol.log.MirrorHealth;
+import io.sealstore.protocol.log.ReaderHealth;
+import io.sealstore.protocol.log.RemoteCluster;
+import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.Replication.Mode;
+import io.sealstore.protocol.log.ReplicationChange;
+import io.sealstore.protocol.log.SharedHistory;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The next step of each command that changes the roles of a pair, as a function of the two
+ * statuses. So a command keeps no state, and can be interrupted and repeated.
+ */
+public final class RoleChanges {
+  /** What a command does next. */
+  public sealed interface Step {}
+
+  /** The command has succeeded. */
+  public record Finish() implements Step {}
+
+  /** The command fails. */
+  public record Refuse(String reason) implements Step {}
+
+  /** The command fetches the statuses again. */
+  public record Wait(String reason) implements Step {}
+
+  /** The command sends {@code change} to the layout servers of the primary. */
+  public record ChangePrimary(ReplicationChange change) implements Step {}
+
+  /** The command sends {@code change} to the layout servers of the standby. */
+  public record ChangeStandby(ReplicationChange change) implements Step {}
+
+  private RoleChanges() {}
+
+  /**
+   * Plans {@code standby start}.
+   *
+   * @param termKey that of the primary, or 0 while it has none
+   */
+  public static Step planStart(
+      ClusterStatus standby,
+      RemoteCluster standbyNodes,
+      ClusterStatus primary,
+      RemoteCluster primaryNodes,
+      long termKey) {
+    Optional<String> refusal = findStartRefusal(standby.layout(), primary.layout());
+    if (refusal.isPresent()) {
+      return new Refuse(refusal.get());
+    }
+    Replication own = standby.layout().getReplication();
+    Replication other = primary.layout().getReplication();
+    if (!other.peer().equals(standbyNodes)) {
+      SharedHistory history =
+          other.isPaired() ? other.history() : other.history().withId(primary.layout().logId());
+      return new ChangePrimary(
+          ReplicationChange.of(
+              primary.layout(), other.withHistory(history).withPeer(standbyNodes)));
+    }
+    if (own.isPaired()) {
+      return own.peer().equals(primaryNodes)
+          ? findDeficit(standby).<Step>map(Wait::new).orElseGet(Finish::new)
+          : new ChangeStandby(ReplicationChange.of(standby.layout(), own.withPeer(primaryNodes)));
+    }
+    if (termKey == LogHistory.NO_KEY) {
+      return new Wait("no layout server of the primary knows the key of its terms");
+    }
+    Replication next =
+        other.createStandby(primaryNodes).withHistory(other.history().withTermKey(termKey));
+    return new ChangeStandby(ReplicationChange.of(standby.layout(), next));
+  }
+
+  /** Plans {@code standby promote}. After the primary's handover, the standby needs no command. */
+  public static Step planSwitchover(ClusterStatus standby, Optional<ClusterStatus> primaryStatus) {
+    Layout layout = standby.layout();
+    Replication own = layout.getReplication();
+    if (own.mode() != Mode.STANDBY || !own.isPaired()) {
+      return planEnd(standby);
+    }
+    if (primaryStatus.isEmpty()) {
+      return new Wait("no layout server of the primary answers; if it is lost, use --force");
+    }
+    Layout primary = primaryStatus.get().layout();
+    Replication other = primary.getReplication();
+    if (own.isSuccessorOf(other, layout.logId())) {
+      return new Wait(
+          "the primary has handed over, and the standby promotes itself once it has copied the log"
+              + findDeficit(standby).map(deficit -> "; " + deficit).orElse(""));
+    }
+    if (other.isSuccessorOf(own, primary.logId())) {
+      return new Wait(
+          "the switchover to the other cluster is incomplete; if that is lost, use --force");
+    }
+    if (!own.mayFollow(other, layout.logId())) {
+      return new Refuse(
+          "the other cluster has mode=%s in term=%d, so it is not the primary of this standby in term=%d"
+              .formatted(other.mode(), other.term(), own.term()));
+    }
+    if (other.peer().logId() != layout.logId()) {
+      return refuseReplacedStandby(other);
+    }
+    if (primaryStatus.get().trimOffset() < own.skipOffset()) {
+      return new Wait(
+          "the primary keeps its log from offset=%d on, for a feed, a backup or a recent checkpoint, but the standby's starts at offset=%d"
+              .formatted(primaryStatus.get().trimOffset(), own.skipOffset()));
+    }
+    if (primaryStatus.get().trimOffset() > standby.watermark()) {
+      return new Wait("the primary has trimmed offsets that the standby lacks");
+    }
+    return findDeficit(standby)
+        .<Step>map(Wait::new)
+        .orElseGet(() -> new ChangePrimary(ReplicationChange.of(primary, other.toNextTerm())));
+  }
+
+  /**
+   * Plans {@code standby promote --force}.
+   *
+   * @param historyId a new random id
+   * @param startOffset above every offset that the primary may have granted
+   */
+  public static Step planFailover(
+      ClusterStatus standby,
+      Optional<ClusterStatus> primaryStatus,
+      long historyId,
+      long startOffset) {
+    Layout layout = standby.layout();
+    Replication own = layout.getReplication();
+    if (own.mode() != Mode.STANDBY || !own.isPaired()) {
+      return planEnd(standby);
+    }
+    Optional<Replication> replacement =
+        primaryStatus
+            .map(status -> status.layout().getReplication())
+            .filter(other -> other.peer().logId() != layout.logId());
+    if (replacement.isPresent()) {
+      return refuseReplacedStandby(replacement.get());
+    }
+    if (primaryStatus
+        .filter(status -> status.isAvailable() && status.layout().isPrimary())
+        .isPresent()) {
+      return new Refuse(
+          "the primary is available, so it can still commit; promote without --force, or stop the primary first");
+    }
+    if (!hasAllBuckets(standby)) {
+      return new Wait(
+          "a shard has no serving reader. A standby that was copying a checkpoint cannot be promoted; restore a backup instead");
+    }
+    return new ChangeStandby(
+        new ReplicationChange(layout.epoch(), own.toFailoverTerm(historyId), startOffset));
+  }
+
+  private static Step refuseReplacedStandby(Replication primary) {
+    return new Refuse(
+        "the primary has another standby, clusterId=%s; promote that one, or run 'sealstore standby start' first"
+            .formatted(primary.peer().clusterId()));
+  }
+
+  private static Step planEnd(ClusterStatus status) {
+    Replication own = status.layout().getReplication();
+    if (!own.isPaired() || own.mode() == Mode.DEPOSED) {
+      return new Refuse(
+          own.isPaired()
+              ? "the cluster is deposed, and cannot be promoted"
+              : "the cluster has no primary; --config must name a standby that has been started");
+    }
+    return status.isAvailable()
+        ? new Finish()
+        : new Wait("the cluster is the primary, but not available: " + status.problems());
+  }
+
+  private static Optional<String> findStartRefusal(Layout layout, Layout primary) {
+    Replication own = layout.getReplication();
+    if (layout.logId() == primary.logId()) {
+      return Optional.of("--config and --primary name the same cluster");
+    }
+    if (primary.clusterVersion() < Replication.FIRST_VERSION
+        || layout.clusterVersion() < primary.clusterVersion()) {
+      return Optional.of(
+          "a standby needs clusterVersion=%d in both clusters; run 'sealstore upgrade finalize'"
+              .formatted(Math.max(Replication.FIRST_VERSION, primary.clusterVersion())));
+    }
+    if (!primary.isPrimary()) {
+      return Optional.of("the cluster of --primary has mode=" + primary.getReplication().mode());
+    }
+    if (own.isPaired()
+        && !(own.peer().logId() == primary.logId()
+            && own.mayFollow(primary.getReplication(), layout.logId()))) {
+      return Optional.of(
+          "the cluster of --config has mode=%s, and is no standby of this primary; create it anew"
+              .formatted(own.mode()));
+    }
+    if (own.isStandalone()) {
+      return Optional.of(
+          "the cluster of --config is no standby; create it with 'bootstrap --for-standby' or 'local start --for-standby'");
+    }
+    return Optional.empty();
+  }
+
+  /** Returns why {@code standby} could not take over at once. */
+  private static Optional<String> findDeficit(ClusterStatus standby) {
+    MirrorHealth mirror = standby.findMirror().orElse(null);
+    if (mirror == null || mirror.equals(MirrorHealth.NONE)) {
+      return Optional.of(
+          "the standby's sequencer has not reported in epoch=" + standby.layout().epoch());
+    }
+    if (!mirror.problems().isEmpty() || !standby.isAvailable()) {
+      var problem =
+          Stream.concat(mirror.problems().stream(), standby.problems().stream())
+              .findFirst()
+              .orElseThrow();
+      return Optional.of(problem.cause() + " " + problem.remedy());
+    }
+    return mirror.lagMillis() < NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS) && hasAllBuckets(standby)
+        ? Optional.empty()
+        : Optional.of(
+            "the standby or its readers are catching up, with lagMillis=" + mirror.lagMillis());
+  }
+
+  /** A heartbeat from before a skip describes a state that its reader has discarded since. */
+  private static boolean hasAllBuckets(ClusterStatus status) {
+    return BucketRange.ALL.isCoveredBy(
+        status.nodes().stream()
+            .filter(ClusterStatus.NodeStatus::isUp)
+            .map(node -> node.health().reader())
+            .filter(reader ->
+                reader.isReaderServing()
+                    && reader.appliedOffset() + 1 >= status.layout().trimOffset())
+            .map(ReaderHealth::readerBuckets)
+            .toList());
+  }
+}
