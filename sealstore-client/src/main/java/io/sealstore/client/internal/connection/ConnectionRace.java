@@ -36,6 +36,7 @@ final class ConnectionRace {
   private final Deque<String> remainingIds = new ArrayDeque<>();
   private final Map<Peer, String> gatewayIdsByPeer = new LinkedHashMap<>();
   private boolean isEnded;
+  private boolean isStartingMigration;
 
   /** Starts the first attempt. {@code gatewayIds} has the best gateway first. */
   ConnectionRace(
@@ -48,9 +49,9 @@ final class ConnectionRace {
     this.cause = cause;
     gatewayIds.stream().limit(MAX_ATTEMPT_COUNT).forEach(remainingIds::add);
     if (cause == Cause.PREFERENCE) {
-      registry.startingMigrations.add(this);
-      registry.environment.schedule(
-          ATTEMPT_INTERVAL_NANOS, () -> registry.startingMigrations.remove(this));
+      isStartingMigration = true;
+      registry.startingMigrationCount++;
+      registry.environment.schedule(ATTEMPT_INTERVAL_NANOS, this::endMigrationStart);
     }
     startAttempt();
   }
@@ -83,8 +84,13 @@ final class ConnectionRace {
   /** Closes all remaining attempts. A queued handshake costs its gateway nothing then. */
   void endRace() {
     isEnded = true;
-    registry.startingMigrations.remove(this);
+    endMigrationStart();
     gatewayIdsByPeer.keySet().forEach(registry::closePeer);
+  }
+
+  private void endMigrationStart() {
+    registry.startingMigrationCount -= isStartingMigration ? 1 : 0;
+    isStartingMigration = false;
   }
 
   private void startAttempt() {

@@ -8,11 +8,9 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The configured gateways and the open peers of all connections of one thread. It passes the events
@@ -49,7 +47,7 @@ public final class GatewayRegistry {
   private List<String> localGatewayIds = List.of();
 
   /** The migrations whose first attempt is neither answered nor overdue. */
-  final Set<ConnectionRace> startingMigrations = new HashSet<>();
+  int startingMigrationCount;
 
   public GatewayRegistry(
       Environment environment, ClientHost host, PauseAwareClock clock, List<String> gatewayIds) {
@@ -95,7 +93,7 @@ public final class GatewayRegistry {
 
   /** Returns whether a connection may now leave a gateway that works. */
   boolean allowsMigration() {
-    return startingMigrations.size() < MAX_MIGRATION_COUNT;
+    return startingMigrationCount < MAX_MIGRATION_COUNT;
   }
 
   Peer openPeer(String gatewayId, PeerOwner owner) {
