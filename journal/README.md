@@ -119,6 +119,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
 - [The full on-sale of 0.4.0 on separate machines](measurements/separate-machines-0.4.0.md)
 - [A trial of permissions, quotas and the TypeScript client](measurements/access-and-typescript-trial.md)
+- [A trial of stripe removal, named feeds and erasure](measurements/feeds-and-stripes-trial.md)
 - [A trial of the standby](measurements/standby-trial.md)
 - [Attacks on the checkpoint files](measurements/attacks-on-checkpoint-files.md)
 - [Histories with log time, and `reset-time` under faults](measurements/histories-with-log-time.md)
