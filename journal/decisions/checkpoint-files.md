@@ -73,4 +73,4 @@ A run at 120M records did not end within its time limit. [A reader's start under
 - **The scan grows with the data,** although the bytes do not. A highest version per index page would let it skip cold partitions, but then another check must find records that an index has lost.
 - **The limit on layers** rewrites a slice that never changes once in 12 to 24 checkpoints. Merging only its newer layers needs the deleted keys since an older start.
 - **A file is built in memory,** so a reader needs room for the compressed copy of its largest bucket.
-- **Eviction** can reuse the lookups. It needs filters, and a full file that merges the old layers with memory.
+- **[Eviction](eviction.md)** has since reused the lookups. It needed neither filters nor a merge of the old layers with memory.

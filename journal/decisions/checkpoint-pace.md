@@ -19,7 +19,7 @@ and the bursts were the suspect.
 | 38 to 48 | 32 to 168 | 237 to 448 | 29 to refusals |
 
 The highest burst had the best latency, and a bad stretch continued without any upload. Most bad stretches lasted 10 to 17 s, and ended with refusals for 2 to 4 s, after which the latency was good again.
-That suggests a cycle of the garbage collector in one process, but **it was not examined.**
+**Their cause is unknown.** A cycle of the garbage collector was the next guess, but on separate machines those took only 0.1 to 0.2 s.
 
 ## Options
 

@@ -55,3 +55,13 @@ The price is that a cold write needs a lookup too, and that a partition above 16
 | Read over HTTP at 75% load, p50 and p99, ms | 3.0, 6.1 | 5.2, 11.3 |
 
 The load took 26 s, and its highest sample was 137% of the limit.
+A cold read took about 2 ms more than a resident one at the median. **The targets at 120M records were not measured:** 90% of the rate in memory, and a p99 of 5 ms for a cold read.
+
+On real processes with 600,000 records and a limit of 24 MiB, `checkpoint`, a backup, a second shard and a restore into the same limit all kept the table sizes, and the audit passed after the restore.
+
+## What remains
+
+- **A lookup reads a block of each layer,** because files have no filters. A blind write to a cold partition costs such a lookup on every replica.
+- **A restart, a table scan and a full file read every evicted record.** Storing the totals and hashes in the files would spare a restart that. No checkpoint is written until it has ended.
+- **A slice that never changes is still rewritten** once in 12 to 24 checkpoints, now through the memory.
+- **Under a flood of cold writes, audits compare only verdicts.** The cursor still checks each file against the writer's own digest.
