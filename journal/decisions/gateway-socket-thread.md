@@ -81,12 +81,39 @@ Counts are per second, and the repeated reads include the gateways' probes. Eigh
 
 The way to the sequencer had taken 30 ms in the congested run. That was [a bug](../bugs/flow-control/long-round-trip-counts-as-slow-link.md).
 
+## Leaving a slow gateway costs the client seconds
+
+In that run, a gateway that lost 1.6 of its 3 cores gave its clients a p99 of up to 3.6 s for 8 s. I first blamed a slow reaction of its weight, but its packet counts had fallen within 2 s.
+The generator was the cause. Its two threads opened 2,500 TLS connections at once, at 1.1 ms each, and committed a fifth of their load for 4 s. A race that is late opens further connections, which presumably added to that.
+A sixth of a handshake is the post-quantum key exchange, which stays.
+
+On a quiet host, 2,500 connections of two threads preferred one of eight gateways, which then ran for a quarter of the time. Cells are three alternating runs. "Refused" means that over 1% of that second's transactions were.
+
+| Migrations of one thread | Cold p99 of the worst second, ms | Fewest commits in a second, of 12,000 to 15,000 |
+|---|---|---|
+| *First series:* unlimited | 864, 325, 327 | 6,000; 11,000; 10,000 |
+| 250 a second (`7501286d`) | Refused, refused, 183 | 7,000; 7,000; 10,000 |
+| *Second series, with a shorter warm-up:* unlimited | Refused, 630, refused | 2,000; 10,000; 1,000 |
+| **32 at a time** | Refused, 103, refused | 4,000; 13,000; 4,000 |
+| *The same, with busy loops on the client's CPUs:* unlimited | 794, 4,259, 1,499 | 6,000; 1,000; 5,000 |
+| **32 at a time** | Refused, 757, 272 | 3,000; 6,000; 8,000 |
+
+A fixed rate was wrong: with CPU to spare, it only keeps clients at the overloaded gateway. A bound on concurrent handshakes uses whatever time the requests leave.
+It gave the better p99 of the whole run in four pairs of six, and no run stayed near 1,000 commits a second. But three of its runs had refusals, against two. **The gain is likely, not shown.** A gateway that is down or stopping is still left at once.
+
+## The third run on 126 cores
+
+With all these changes and a higher load, 130 s committed 254,001/s at a cold p50 of 55 ms and a p99 of 700 ms, with 1,894 refusals a second. The hosts were others again, so it does not compare with the second run.
+No transfer was awaited. In 8 of 3,120 seconds a generator committed under 4,000, against 6 of 2,160 before, so the bound on handshakes did not visibly help there.
+
+The mean wait for the socket thread, in both directions together, was under 6 ms at 7 gateways and over 15 ms at 12. I had guessed that niceness 15 lets the tunnel preempt that thread at every send. Niceness 0, for the thread or the process, made no difference.
+
 ## What stands in the way
 
 - **A round trip costs the socket thread 14 us:** 8.5 in system calls and 4.2 in TLS, where the arithmetic is under 0.5. Both are cache misses, one after the other, on state that belongs to the kernel or is private to BoringSSL.
   `io_uring` [gained nothing](socket-io.md), these kernels have no TLS, and a record layer of our own would not be a well-kept library.
 - **The network costs more than the gateway.** The tunnel takes 100% of a core for 92,000 packets a second, and the process 84%.
 - **The round trips are the workload's.** A visit needs a read and its commits. Only conflicts and the acknowledgements above add to them.
-- **About 15 ms of the cold p50 of 40 are between client and gateway.** The socket thread waits for a CPU for 30% of the time, while a core is idle.
-- **The p99 is that of the starved gateways.** The median generator's was 90 ms, and the whole run's 354. A gateway that lost 1.6 of its 3 cores needed 8 s to send enough clients away.
+- **The socket thread is now the queue.** It runs for half of the time and waits for a CPU for another 30%, so it has little slack. A second thread did not help on 3 cores.
+- **The p99 is that of the starved machines.** In the second run, the median second of a generator had 99 ms, and the whole run 354.
 - **On one host, the profiles are flat.** With shared connections, a gateway takes 5.9 + 2.1 us per commit and the generator 9.0 + 1.1. No method of the gateway has 3% apart from the system calls. Forwarding a read's keys as bytes would save about 0.3 us of a commit's 44, and was not built.
