@@ -28,7 +28,7 @@ One returning reader caused 30 s of refusals. Nothing had been profiled. A secon
 With those changes, one shard replayed 5.7 GB after the next restart, and the others 2.8 GB. Its checkpoint had fallen behind while one reader was down.
 
 - A writer had one step of 1,025 records in the store's queue. Its work is about 0.2 ms, but its round trip on a busy reader takes several. The overdue writer copied about 220,000 records a second, and two replicas need 320,000 each.
-  So one replica, or more records, could not keep the pace. A writer that is behind now has up to four steps in flight. The gain was not measured on separate machines.
+  So one replica, or more records, could not keep the pace. A writer that is behind now has up to four steps in flight. The gain was not measured by itself.
 - The tables started 13 s late, because their first writer was down. A takeover no longer waits for a reader that leaves the audit unanswered.
 
 ## How replay and the scans share the reader
@@ -40,7 +40,7 @@ With those changes, one shard replayed 5.7 GB after the next restart, and the ot
 | **One byte of records per byte of the log, until the reader serves** | Independent of the records beyond about 40M | As without a bound, where the records are no larger than the log |
 
 A loading reader held up to 4,096 reads for a second each, mostly until their timeout, and those filled the gateways' windows. It now holds 256, and refuses more as an overload.
-At 120M records, the first 28 s after the first commit then had 700,000 commits instead of 150,000, in one run each. The load took longer in that run, which also had a slower host.
+At 120M records, the first 28 s after the first commit then had 675,000 commits instead of 124,000, in one run each. The load took longer in that run, which also had a slower host.
 
 ## Results
 
@@ -58,7 +58,7 @@ One run each. One host has 32 CPUs, two shards of two readers, and runs `scripts
 
 The limit of the first commit is about 5 s: 1.1 s for a JVM with its cache, 1 s for the tables, and 2.8 s for the conflict replay of 5M transactions. So an empty reader, with 7M, is at twice its limit, and the restart of all nodes at four times.
 
-| Separate machines, from the start of the processes | Before | After, without the changes of the last two sections |
+| Separate machines, from the start of the processes | Before | After, before the writer's changes and the two bounds above |
 |---|--:|--:|
 | Storage nodes have opened their disks | | 2 to 6 s |
 | Tables | 10 to 23 s | 4 to 5 s |
@@ -68,6 +68,9 @@ The limit of the first commit is about 5 s: 1.1 s for a JVM with its cache, 1 s 
 | One returning reader at peak load serves | Not in 40 s | 28 s, with 4.7 GB of log |
 
 There a reader receives 3.3 GB, and the storage nodes' CPUs can send it about 270 MB/s, so the limit of the load is 14 s.
+
+A later run there had all changes, at 213,000 commits/s. After all nodes were killed, the first commit came after 15 s, and 90% of the rate after 32 s. The shard with 1.6 GB of log served 11 s after its start, and those with 3.7 GB after 20 to 23 s.
+All were loaded after 19 to 22 s. The kill of one reader caused 34,000 refusals in 5 s, and the first 29 s of its restore none. Another 34,000 followed around the return of a gateway and the end of that restore, and were not attributed further.
 
 ## Wrong guesses
 
@@ -84,5 +87,6 @@ There a reader receives 3.3 GB, and the storage nodes' CPUs can send it about 27
   On separate machines a storage node needs 1.1 cores per 100 MB/s, mostly in the kernel and the tunnel, and the readers' loops are 70% busy. Letting one replica of each shard go first would halve the bytes until the first commit.
 - **Lookups slow the scans at 120M records,** from 15 s for the rest of the load to 33 and 48 s. A storage node reads files on one thread, in order of arrival, and a reader has 32 lookups of several layers in flight against 8 reads of scans.
   That is arithmetic, and not a profile. Try 8 lookups while scans run, and filters that spare a new partition its lookup.
-- **A restore that loses a file starts again.** Replaced files are kept for the time of a load at 50 MB/s, but not on disks with less than a quarter of their capacity left. No run had such a restart.
+- **A restore that loses a file starts again.** Replaced files are kept for the time of a load at 50 MB/s, but not on disks with less than a quarter of their capacity left. On disks of 8 GiB a returning reader lost a file after 12 s of its restore, probably for that reason, and served after 35 s instead of about 22. A longer load could restart repeatedly.
+  The fix is to take the newer layers for the buckets that are not loaded, which needs another check of the digest for partitions that lookups have loaded.
 - **A steady reader is no limit.** At 186,000 commits/s its loop was 41 to 46% busy, and its store's thread 24 to 27%. The largest items are the search of older generations for old snapshots (19% of the loop) and the checkpoint's scan (30% of the store's thread).
