@@ -64,5 +64,5 @@ The procedure of the released manual, with a checkpoint, a restart of each stora
 - F = 0 or 2, nodes with all roles, and sites during a removal.
 - A held log above 300 MB, a downtime above three minutes, wrong clocks, and feeds on a standby or with evicted partitions.
 - Grants through the Python and TypeScript packages, which use the HTTP paths above.
-- A gateway that pauses between an HTTP read's lookup of the feed and its page, while the feed is created anew with more tables. By the code, that page has the old filter, and its acknowledgement reaches the new feed.
+- A gateway that pauses between an HTTP read's lookup of the feed and its page, while the feed is created anew with more tables. By the code, that page had the old filter, and its acknowledgement reached the new feed. It is [fixed](../bugs/feed/http-page-with-filter-of-replaced-feed.md).
 - An interrupted `feed create` on real processes. The simulator's random runs repeat failed ones.

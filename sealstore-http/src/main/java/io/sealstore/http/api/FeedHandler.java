@@ -2,6 +2,7 @@ package io.sealstore.http.api;
 
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.ChangePage;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.http.api.Bodies.AcknowledgeFeedRequest;
 import io.sealstore.http.api.Bodies.AcknowledgeFeedResponse;
@@ -12,6 +13,7 @@ import io.sealstore.http.server.ErrorCode;
 import io.sealstore.http.server.HttpFailure;
 import io.sealstore.protocol.log.LogIds;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,21 @@ final class FeedHandler {
   }
 
   CompletionStage<ReadFeedResponse> readPage(ReadFeedRequest request) {
+    return readChanges(request)
+        .thenApply(page ->
+            new ReadFeedResponse(
+                page.transactions().stream().map(ChangeEvents::toEvent).toList(),
+                page.resumePosition().value(),
+                page.latestPosition().value(),
+                page.logId(),
+                page.logTime().map(Instant::toEpochMilli).orElse(null)));
+  }
+
+  /**
+   * An acknowledgement applies to whichever feed has the name. So the page is read again unless a
+   * lookup after it finds the same definition: any later feed then starts above the page's end.
+   */
+  private CompletionStage<ChangePage> readChanges(ReadFeedRequest request) {
     TransactionOptions options = Options.toTransactionOptions(request.options());
     AsyncSealstoreClient client = clientFactory.get();
     return client
@@ -36,15 +53,15 @@ final class FeedHandler {
           Position after =
               request.after() == null ? feed.position() : new Position(request.after());
           return bindToLog(client, request.logId())
-              .readChanges(options, after, NO_BOUND, feed.definition().filter());
-        })
-        .thenApply(page ->
-            new ReadFeedResponse(
-                page.transactions().stream().map(ChangeEvents::toEvent).toList(),
-                page.resumePosition().value(),
-                page.latestPosition().value(),
-                page.logId(),
-                page.logTime().map(Instant::toEpochMilli).orElse(null)));
+              .readChanges(options, after, NO_BOUND, feed.definition().filter())
+              .thenCompose(page ->
+                  client
+                      .fetchFeed(options, request.feed())
+                      .thenCompose(currentFeed ->
+                          currentFeed.definition().equals(feed.definition())
+                              ? CompletableFuture.completedFuture(page)
+                              : readChanges(request)));
+        });
   }
 
   CompletionStage<AcknowledgeFeedResponse> acknowledgePosition(AcknowledgeFeedRequest request) {
