@@ -32,6 +32,8 @@ Starting from the primary's anchor was rejected, because the primary may delete 
 
 ## What the checks found
 
+The [independent trial](../measurements/standby-trial.md) has its own report.
+
 | Check | Finding |
 |---|---|
 | Model | Two primaries could get one term, unless a handover requires a standby that follows, and a failover adds 3. |
@@ -64,5 +66,5 @@ Both histories were valid, apart from the lost commits.
 - Nothing stops a former primary that reaches neither the new one nor its clients. A lease from the standby would, but then the standby's failure would stop the primary. A third site could arbitrate.
 - The lag during the transfer of a large checkpoint, and on a link with limited bandwidth, was not measured.
 - A former primary that returns without a link to the new one serves any client that has not used the new one. In the trial it took 651 commits in 6 s. The manual says to keep clients away.
-- No command ends a pairing. Without its standby, a primary holds its log for 24 hours after each restart of all readers.
+- The lag at 50,000 commits/s was not measured, and neither was the standby's cost to the primary's throughput.
 - A deposed cluster must be created anew, although most of its log is valid.

@@ -35,7 +35,7 @@ Random faults found only the fourth. The others came from the manual's sentences
 ## Open
 
 - Finding 3 rests on the operator. HTTP and Python clients hold no term, and a new Java client takes the first cluster that serves it.
-- The primary's `status` is healthy while its standby is dead, although it then keeps up to half of its disks for 24 hours. No command ends a pairing.
+- The primary's `status` is healthy while its standby is dead, although it then keeps up to half of its disks for 24 hours. No command ends a pairing. After the trial, `status` got that problem, and `standby stop` was added.
 - When the former primary is created anew as the standby, its continuous backup keeps waiting with the old directory instead of exiting. Give it a new one.
 - `access list` and `table list` at a standby fail only after 10 s.
 

@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
     description = "Keep a second cluster as a copy of the primary, and promote it.",
     subcommands = {
       StandbyCommand.Start.class,
+      StandbyCommand.Stop.class,
       StandbyCommand.Promote.class,
       StandbyCommand.ExportLost.class,
       StandbyDemoCommand.class
@@ -54,6 +55,26 @@ final class StandbyCommand {
       output.printResult(
           Map.of("primary", primary.cluster().clusterId()),
           "The standby has caught up, and follows the primary.");
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "stop",
+      description = "Make the primary of --config give up its standby, and the log kept for it.")
+  static final class Stop implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin OperationCommands.TimeoutOption timeout;
+    @Mixin OutputOption output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (var admin =
+          new StandbyAdmin(config.loadClientConfig(Access.ADMIN), timeout.getTimeout())) {
+        admin.stopStandby();
+      }
+      output.printResult(
+          Map.of("stopped", true), "The cluster has no standby. Stop the nodes of the former one.");
       return ExitCode.OK;
     }
   }

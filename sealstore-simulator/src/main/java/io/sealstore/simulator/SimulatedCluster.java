@@ -211,6 +211,11 @@ public final class SimulatedCluster implements AutoCloseable {
     return spec.topology().getNodeIds(role).stream().map(this::getNode).toList();
   }
 
+  /** Returns this cluster, unless the other one of its pair is the primary. */
+  public SimulatedCluster getPrimary() {
+    return peer != null && peer.getLayout().isPrimary() ? peer : this;
+  }
+
   /** Returns whether any reader had a memory limit, also in the other cluster of a pair. */
   public boolean hasHadMemoryLimit() {
     return Stream.concat(Stream.of(this), Stream.ofNullable(peer))

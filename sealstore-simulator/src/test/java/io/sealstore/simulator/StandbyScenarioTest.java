@@ -344,6 +344,35 @@ class StandbyScenarioTest {
         .isInstanceOf(RoleChanges.Refuse.class);
   }
 
+  @Test
+  void reportsAbsentStandbyAndReleasesItsLogAfterStop() {
+    var _ = pair.cutLink();
+    for (int count = 0; count < 40; count++) {
+      putSeat(client, "sold".repeat(2000));
+      first.runFor(Duration.ofMillis(500));
+    }
+    ClusterStatus status = first.fetchStatus().orElseThrow();
+    assertThat(status.problems()).singleElement().asString().contains("standby stop");
+
+    var step = (RoleChanges.ChangePrimary) RoleChanges.planStop(status.layout());
+    first
+        .getNodes(Role.LAYOUT)
+        .forEach(node ->
+            first
+                .getOperator()
+                .sendRequest(node.getId(), id -> new ReplicationRequest(id, step.change())));
+
+    first.pollUntil(
+        "the trim",
+        () ->
+            first
+                .fetchStatus()
+                .filter(
+                    later -> later.problems().isEmpty() && later.trimOffset() > status.trimOffset())
+                .isPresent());
+    assertThat(readSeat(client, TransactionOptions.DEFAULT)).startsWith("sold");
+  }
+
   private MessageRule holdCopiedEntries() {
     return first
         .getNetwork()

@@ -83,6 +83,10 @@ class StandbyTest {
 
       assertThat(result.assertSuccess()).as("exit code and surplus increments").isEqualTo("0 0\n");
       assertThat(east.fetchStatus().at("/replication/mode").asString()).isEqualTo("standby");
+      runStandby(east, "stop").assertFailure("must name the primary");
+      runStandby(west, "stop").assertSuccess();
+      runStandby(east, "promote").assertFailure("the primary has no standby");
+      runStandby(east, "start", "--primary", west.getClusterFile()).assertSuccess();
     }
   }
 

@@ -59,7 +59,8 @@ public final class LayoutServer {
             context, cluster, monitor, detector, links, history, budget::getCheckpointBytes);
     var diskPressure = new DiskPressureReporter(environment, cluster, monitor, classifier);
     new ReplicationHandler(environment, cluster);
-    new UpgradeFinalizer(environment, cluster, monitor, new TrimLeases(context, cluster));
+    var leases = new TrimLeases(context, cluster);
+    new UpgradeFinalizer(environment, cluster, monitor, leases);
     var epochLog = new EpochLog(context, cluster, monitor);
     var controller =
         new Controller(
@@ -103,6 +104,7 @@ public final class LayoutServer {
             lags,
             classifier,
             epochLog,
+            leases,
             () -> controller.findRefusal().or(detector::findPeerRefusal));
     ClusterGauges.registerGauges(environment.getMetrics(), reporter);
     addAdminHandlers(environment, admin, reporter);

@@ -61,6 +61,16 @@ public record Replication(
     return history.id() != LogIds.NONE;
   }
 
+  /** False after {@code standby stop}, which keeps the history. */
+  public boolean hasPeer() {
+    return peer.logId() != LogIds.NONE;
+  }
+
+  /** For the message to a cluster that is no longer this one's standby. */
+  public String describeStandby() {
+    return hasPeer() ? "another standby, clusterId=" + peer.clusterId() : "no standby";
+  }
+
   /** Returns whether this is {@link #NONE}, the only state that version 4 has. */
   public boolean isStandalone() {
     return mode == Mode.PRIMARY && !isPaired();

@@ -67,6 +67,7 @@ final class ClockFaults {
         > simulation.getWallClockMillis()) {
       long expireWithinMillis = simulation.drawElement(List.of(0, 500));
       cluster
+          .getPrimary()
           .getOperator()
           .sendRequest(
               simulation.drawElement(cluster.getNodes(Role.READER)).getId(),

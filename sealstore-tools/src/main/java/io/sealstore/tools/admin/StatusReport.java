@@ -75,7 +75,7 @@ public record StatusReport(
       return new Pairing(
           replication.mode().name().toLowerCase(Locale.ROOT),
           replication.term(),
-          replication.isPaired() ? replication.peer().clusterId() : null,
+          replication.hasPeer() ? replication.peer().clusterId() : null,
           mirror.map(MirrorHealth::lagMillis).orElse(null),
           mirror.map(health -> Position.getSnapshotAt(health.primaryWatermark() - 1)).orElse(null));
     }

@@ -76,6 +76,11 @@ public final class StandbyAdmin implements AutoCloseable {
     }
   }
 
+  /** Ends the pairing of the primary that this object was created for. */
+  public void stopStandby() throws IOException, InterruptedException {
+    runSteps(standby, () -> RoleChanges.planStop(standby.fetchStatus().layout()));
+  }
+
   /** Makes the standby the primary, and the primary its standby, without a loss. */
   public Promotion switchOver() throws IOException, InterruptedException {
     ClusterStatus before = standby.fetchStatus();

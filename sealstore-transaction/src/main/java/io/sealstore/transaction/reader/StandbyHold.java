@@ -43,7 +43,7 @@ final class StandbyHold {
   boolean isActive() {
     Layout layout = context.layouts().getLayout();
     return layout.isPrimary()
-        && layout.getReplication().isPaired()
+        && layout.getReplication().hasPeer()
         && getLeaseAgeNanos() < RETENTION.toNanos();
   }
 

@@ -272,11 +272,7 @@ final class Mirror {
     if (primary.getReplication().peer().logId() != layout.logId()) {
       return Optional.of(
           new Problem(
-              "The primary, "
-                  + name
-                  + ", has another standby, clusterId="
-                  + primary.getReplication().peer().clusterId()
-                  + ".",
+              "The primary, " + name + ", has " + primary.getReplication().describeStandby() + ".",
               "Do not promote this cluster. Stop it, or run 'sealstore standby start' for it again."));
     }
     if (primary.getReplication().isSuccessorOf(replication, primary.logId())) {

@@ -56,6 +56,7 @@ public final class PeerService {
     }
     lag = null;
     if (layout.isPrimary()
+        && replication.hasPeer()
         && !replication.history().lostRanges().isEmpty()
         && layout.sequencer().equals(environment.getSelf())) {
       formerPrimary = announceTerm(replication);

@@ -79,6 +79,18 @@ public final class RoleChanges {
     return new ChangeStandby(ReplicationChange.of(standby.layout(), next));
   }
 
+  /** Plans {@code standby stop}. */
+  public static Step planStop(Layout primary) {
+    Replication replication = primary.getReplication();
+    if (!primary.isPrimary()) {
+      return new Refuse(
+          "the cluster has mode=" + replication.mode() + "; --config must name the primary");
+    }
+    return replication.hasPeer()
+        ? new ChangePrimary(ReplicationChange.of(primary, replication.withPeer(RemoteCluster.NONE)))
+        : new Finish();
+  }
+
   /** Plans {@code standby promote}. After the primary's handover, the standby needs no command. */
   public static Step planSwitchover(ClusterStatus standby, Optional<ClusterStatus> primaryStatus) {
     Layout layout = standby.layout();
@@ -160,8 +172,7 @@ public final class RoleChanges {
 
   private static Step refuseReplacedStandby(Replication primary) {
     return new Refuse(
-        "the primary has another standby, clusterId=%s; promote that one, or run 'sealstore standby start' first"
-            .formatted(primary.peer().clusterId()));
+        "the primary has " + primary.describeStandby() + "; run 'sealstore standby start' first");
   }
 
   private static Step planEnd(ClusterStatus status) {

@@ -41,6 +41,7 @@ public final class StatusReporter {
   private final NodeContext context;
   private final NodeClassifier classifier;
   private final EpochLog epochLog;
+  private final TrimLeases leases;
   private final Supplier<Optional<Problem>> refusalSupplier;
 
   public StatusReporter(
@@ -52,6 +53,7 @@ public final class StatusReporter {
       LagDetector lags,
       NodeClassifier classifier,
       EpochLog epochLog,
+      TrimLeases leases,
       Supplier<Optional<Problem>> refusalSupplier) {
     this.cluster = cluster;
     this.monitor = monitor;
@@ -61,6 +63,7 @@ public final class StatusReporter {
     this.classifier = classifier;
     this.lags = lags;
     this.epochLog = epochLog;
+    this.leases = leases;
     this.refusalSupplier = refusalSupplier;
   }
 
@@ -94,6 +97,7 @@ public final class StatusReporter {
       addUnavailableGateways(problems);
       addStripeCountMismatch(planner, problems);
       addFullReaders(problems);
+      leases.findAbsentStandby().ifPresent(problems::add);
     } else {
       problems.add(
           new Problem(

@@ -6,6 +6,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
@@ -15,6 +16,8 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the readers which offsets backups still need. A lease outlives its connection, for a
@@ -45,6 +48,29 @@ public final class TrimLeases {
     return leasesById.values().stream().anyMatch(lease -> lease.highestVersion() < version);
   }
 
+  /** Returns a problem if this primary keeps its log for a standby that does not copy it. */
+  Optional<Problem> findAbsentStandby() {
+    Layout layout = cluster.getLayout();
+    removeExpiredLeases();
+    if (!knowsAllLeases
+        || !layout.isPrimary()
+        || !layout.getReplication().hasPeer()
+        || findStandbyLease() != null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            "The standby, clusterId="
+                + layout.getReplication().peer().clusterId()
+                + ", does not copy the log, which this cluster keeps for it for up to 24 hours.",
+            "See the status of that cluster, or start a new standby. If it is gone for good, run 'sealstore standby stop' here."));
+  }
+
+  private @Nullable Lease findStandbyLease() {
+    Replication replication = cluster.getLayout().getReplication();
+    return replication.hasPeer() ? leasesById.get(replication.peer().logId()) : null;
+  }
+
   private boolean isOlderThanLog() {
     Layout layout = cluster.getLayout();
     return layout.epoch() == 1 && layout.layoutServers().isNamed(environment.getSelf());
@@ -56,8 +82,7 @@ public final class TrimLeases {
       removeExpiredLeases();
       long offset =
           leasesById.values().stream().mapToLong(Lease::offset).min().orElse(Long.MAX_VALUE);
-      Replication replication = cluster.getLayout().getReplication();
-      Lease standby = replication.isPaired() ? leasesById.get(replication.peer().logId()) : null;
+      Lease standby = findStandbyLease();
       sender.send(
           new TrimLimit(
               environment.getSelf().nodeId(), offset, standby == null ? 0 : standby.offset()));
