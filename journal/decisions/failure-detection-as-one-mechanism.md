@@ -146,3 +146,19 @@ The longest handler was the announcement of a layout to all nodes, which now tak
 
 **Limits.** Under load a layout server still receives 11 heartbeats a second from every node. The factor stops at five, so the counts grow again beyond 1,000 nodes, and storage nodes keep their periods.
 At that size the layout servers miss a silent gateway after 2.5 s, an idle cluster expires records up to 0.5 s later, and with only reads the gateways' weights follow five times slower.
+
+## Parameters of version 0.4.0
+
+These complete [the protocol](../../docs/protocol.md#failure-detection).
+
+- A node answers a `Probe` once a second. The sequencer adds a `KeepAlive` every 25 ms.
+- A node tests up to 24 of its links once a second, and at once during a stall. It reports only failures.
+- From cluster version 5 on and above 200 nodes, a healthy gateway or reader lengthens its heartbeats, probes and polls by up to five times while the log does not grow. Its timeouts at the layout servers are always that much longer.
+- A gateway's test read has a barrier. It sends ten a second, to one shard in turn, or to all while a client's request is slow.
+- All gateways count as stalled while the sequencer releases none of its outstanding offsets.
+- The log has failed a node if its barriers, appends or polls for releases got no answer, or nothing was released. So late answers end no epoch.
+- A new sequencer takes the whole backlog. So until requests complete 1 s after its start, the timeouts for a stall are doubled, and it may be silent for 1 s.
+- Among the sequencers that the most gateways can use, the controller chooses one that no server suspects.
+- A joining replica is sealed in the probing phase. That fences nothing, because the running epoch does not name it.
+- An attempt waits up to 20 s for a vote while that layout server's disk is busy, and as long for a joining replica's seal, because each new attempt needs another write.
+- While a replica's disk is busy, the seal and the copies of a change with a probing phase each have up to 10 s more, unless replicas with idle disks would complete the seal.

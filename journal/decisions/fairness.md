@@ -184,3 +184,17 @@ Neither helps the fast clients' latency, which stays at one or two slow turns (p
 That is the price of giving a slow client its turn at all. A pause between two turns at one key would bound their share of its time. It was not built: it needs state for idle keys, and clients leave a slow gateway within seconds.
 
 Most of those turns were later [avoided altogether](first-change.md).
+
+## Parameters of version 0.4.0
+
+These complete [the protocol](../../docs/protocol.md#fairness).
+
+- A `ReserveRequest` is a long poll of at most 1 s.
+- An attempt that appends no record sends `UnreserveRequest`. If it chose not to write, that dismisses the waiters that read what it claimed to write.
+- A claim that waits only for writers joins an earlier one like it.
+- Until four holders of a key in a row have written it, only starving transactions are granted it, each write dismisses the others, and a record with a real conflict gets that instead. Those others wait only for the holder, and block nobody.
+
+A claim has all reads, with one enclosing range per partition if there are over 128. It has 32 of the writes, and the causes of earlier refusals.
+A holder whose record is refused for an earlier one sends a new claim under the same id, and keeps its rank. A new claim ends those of its priority before it whose
+attempts take over 2 s, as far as they would delay it by more than half of its timeout. From then on it ends those that are overdue or would outlast its deadline.
+A claim that arrives behind such an attempt counts as starving, and blocks no later claim until that attempt has ended.

@@ -74,3 +74,28 @@ Three tests had depended on the seed, and failed when the random sequence shifte
 certain replica to acknowledge first, and both now arrange that. The third, the peak of `CheckpointPaceScenarioTest`, reached
 1.61 against its limit of 1.5 with an intermediate version that only added a timer. It is 1.25 to 1.43 with four other
 seeds and was left as it is, so it can fail again after an unrelated change.
+
+## Parameters of version 0.4.0
+
+These complete [the protocol](../../docs/protocol.md#holes-and-slow-links).
+
+A commit with over 512 KiB of values is [split](../../docs/protocol.md#split-commits) into parts of 128 KiB, of which a gateway has four in flight, or up to 32 on a slow network.
+
+A batch of 256 KiB or more and a checkpoint's entry send their `BindRequest` only after f+1 replicas have answered a
+`ConfirmRequest` behind the `Stage`, so no offset waits for their transfer.
+A stripe that is clearly fuller than the median gets only every second entry that would be staged there.
+A replica keeps a staged entry for up to 2 s. A `Watermark` waits for the `Bound` of the same gateway, and shares its packet.
+
+The sequencer fills an offset that is not durable within an adaptive timeout. If the stripe has completed a later offset, the
+grantee's other unfinished offsets and those of the next 10 ms are filled too. The grantee waits as long, and sends
+`ConfirmRequest` to every stripe. Until all have confirmed it asks for no `Grant`, and stages its batches at one that has. A
+read barrier that its stripe does not confirm within 100 ms likewise moves to another.
+
+An appender has 1 MiB or one entry in flight, and 256 KiB after a loss. While it is reached, that limit doubles with each round trip of under 1.5 s whose grant takes under 0.5 s. Longer ones shrink it, and the batches with it.
+The `ConfirmRequest` after a hole measures the link. On a slow one, smaller entries also await their transfer, and a stalled gateway keeps its clients and delays its stall report for up to 1 s.
+The timeout of a request allows for a link of 20 MB/s, and that allowance doubles whenever a request of 1 MiB or more times out. A read that waits 3 s for its barrier is refused as `UNAVAILABLE`.
+
+While a stripe completes no later offset, the sequencer waits at least three times as long as the stripe's last write took, up to 30 s, before it fills a hole.
+When a bound offset is overdue and its stripe has completed no later one, the sequencer sends an empty `Bind`, to distinguish
+a missing batch from stalled disks. After a hole, each gateway of that entry that stages there again gets a `Grant` for a
+while, so one whose batches do not reach the replicas cannot keep discarding those of others.

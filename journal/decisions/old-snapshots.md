@@ -62,3 +62,8 @@ version 1 keep the small generations; one eviction rule, by rows, gives their ol
 
 With cold caches (see [reader state](reader-state.md#fourth-round-cold-caches)) the first version changed the time of replay by -2 to +4%,
 because a probe read the rows of other keys, which were not prefetched. With tags in the index it is 4% faster than before.
+
+## Parameters of version 0.4.0
+
+The filter refuses a record with `SNAPSHOT_TOO_OLD`, and so causes its [refresh](../../docs/protocol.md#rule-8-verdicts-by-replay), if its ranges take over 1,024 steps or precede the filter's tables, or if a quarter of replay's table has been written since its snapshot.
+A validation is refreshed if it is too old or has over 2,048 reads.

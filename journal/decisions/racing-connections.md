@@ -36,3 +36,12 @@ What failed: the round trip of a distant gateway was recorded only if its reply 
 A ping waits behind an upload, so the upload looks like silence. The client guessed its progress from its own output queue, which omits the kernel's.
 Asking the kernel needs a system call per platform, and a timeout per byte would delay the failover of a large commit by seconds.
 Instead, a node that has been receiving one frame of a client for 100 ms says so, with `UploadProgress`.
+
+## Parameters of version 0.4.0
+
+These complete [the protocol](../../docs/protocol.md#client-failover).
+
+A race tries up to eight gateways. It ends after 3 s, and each further one of an outage lasts twice as long, up to 48 s.
+If the winner falls silent too, the requests are probably slow, so the 250 ms after a ping double. They also stay above twice the round trip.
+For 3 s after a return to a preferred gateway, the previous one takes what the new one does not answer in time, because a restarted process is slow at first.
+Of the requests that keep being refused as unavailable, a connection resends one every 450 ms.
