@@ -80,3 +80,10 @@ Shares of the CPU samples of one process (async-profiler, about 2,500 samples, o
 
 The guess was that matching tables would dominate. The largest items were cache misses on each connection's own copy of its name, and a read of the clock per request.
 Connections now share one `Identity`, and a read visits its call only after a slow barrier.
+
+## Details that the manual omits
+
+- Nodes read the grants, and gateways the table sizes, five times a second. A gateway serves no records until it has read the grants.
+- A grant of `monitor` gives no records, and a new `admin` identity has no limits. `access` warns if it finds no file with the identity's name.
+- `outcome` needs no grant for a table, because a transaction's id is random.
+- The status page lists the 100 largest tables. The metrics of tables have the labels `table` and `shard`.

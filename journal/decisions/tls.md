@@ -86,3 +86,10 @@ At saturation, on 14 CPUs with the default cluster, scale 0.1 and 2,048 clients 
 The check for retired authorities compared names, so an authority that was replaced under its own name kept its connections. Verifying every connection's
 signature again at each reload would block a gateway's loop when certificates differ. A connection instead remembers the authority that signed its certificate,
 and a reload compares that authority's name and key. Finding it takes 9 us for a shared certificate, whose verification the JDK caches.
+
+## Details that the manual omits
+
+- A node also keeps its previous credentials if the new ones name another identity, and retries every second.
+- An open connection loses its access within a second of its certificate's expiry.
+- Keys are written with mode 600. Attributes of a subject other than `CN` and `OU` are ignored.
+- At the connection limit, a new connection replaces the oldest unfinished handshake.
