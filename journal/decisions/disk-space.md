@@ -230,3 +230,14 @@ usually leaves commits to resubmit. These options are reasoned, and none is buil
 - `sealstore checkpoint` is not paced, and needs C of unused capacity.
 - The size estimate ignores shared key prefixes, so the reserve is somewhat too large.
 - A restore or catch-up still takes all the bandwidth that it can get; only its replies are smaller.
+
+## Details that the manual omits
+
+C is `sealstore_checkpoint_bytes` divided by the number of stripes.
+
+- Checkpoint files usually take 1 to 2.5 C. The reserve is 64 MiB, plus 0.75 C or a fifth of the space beside the files, whichever is more.
+- Storage nodes divide the free space if the cluster file gives them one host and file system.
+- The threshold of 75% counts the log and the replaced files. A full replica takes only deletes, checkpoints and commits in flight.
+- If refused deletes delay an expiry, `DISK_FULL` lasts for up to 5 s after deletes resume.
+- Below 32 MiB of free space checkpoints stop, and below 16 MiB markers. Seals, trims and the copies of a failover use the rest.
+- A layout server uses its reserve files before it stops voting.

@@ -315,3 +315,8 @@ memory changes the digest only when it is overwritten or deleted.
 
 Verdicts alone, without records, take 280 to 380 ns per transaction on one core of a busy machine, and 470 to 580 ns if
 snapshots are 50,000 transactions old (`ReplayBenchmark 4 2000 false` and `4 50000 false`, three passes after the first).
+
+## Details that the manual omits
+
+- Old versions may always take 384 MiB or half the reader's memory limit, whichever is less.
+- A reader stops if its unevictable records outgrow its machine or container. With several readers there, one above its equal share stops once less than 512 MiB is available. One that does run out of memory exits.

@@ -79,3 +79,8 @@ verdict, and f+1 verdicts start a planned hand-over.
 
 The slow node is often the controller too, and then cannot tell which standby is the faster: with delays of 60, 6 and 0 ms it
 chose the second in 4 of 12 seeds. That was left, because a choice that is slow enough to matter is corrected by the same rule.
+
+## Details that the manual omits
+
+- A gateway that is much slower than the others loses its connections within seconds. An overload of all gateways moves none.
+- The sequencer hands over if its round trip to the replicas stays above twice a standby's plus 10 ms for 5 s, unless it uses over half a CPU. If its successor is slow too, nothing more moves until that has been fast for 10 s.
