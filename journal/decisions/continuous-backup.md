@@ -59,3 +59,11 @@ during the runs, so the p99 does not isolate the backup's cost, which remains un
 
 The test of the continuous backup restored eight seats that one client had sold in turn, which cannot show half a transaction or a
 commit out of order. It now runs the history checker's workload throughout, and each restored cluster must equal the state after one prefix of that history.
+
+## Details that the manual omits
+
+- Each generation has the previous one as its base. The next takes over when one exceeds 1 GiB, ten times its checkpoint and 4.5 times its initial size.
+- A generation is deleted when newer ones cover the retention before the last commit, and its `manifest` is that old too.
+- The backup follows changes of its cluster file. At its next start, it replaces a generation with a lost manifest, or a missing or truncated file.
+- A backup of a restored cluster has no range until that restore has ended, and a point within the restore has no records.
+- After a reset of log time, the argument of `restore --time` refers to the corrected clocks.
