@@ -52,3 +52,11 @@ byte of the preamble is the version, and Netty reads 2 or 3 there as an SSLv2 re
 
 Each reader took 70% of its host minus a heap of 2 GiB. Subtracting a heap per reader would leave eight readers on 32 GiB
 with 0.8 GiB each, for heaps that they rarely fill. They divide the unchanged budget instead, 2.5 GiB each (computed, not measured).
+
+## Details that the manual omits
+
+- `local start` completes an interrupted start or change. It returns when a transaction has committed, or full disks refuse it.
+- `checkpoint` does not wait for a minority of a stripe that has been silent for 2 s. Such a node trims once it reaches a peer. A node confirms both the trim and the deletion of the old files.
+- `fullyReplicated` needs every member to hear the sequencer and to hold what was released 3 s ago, and the cluster file's `tolerance` to be that of the log.
+- `restart` refuses a reader unless others hold all of its buckets.
+- `upgrade adopt` reads the whole log, and leaves directories that have an id unchanged. Each run that adopts a directory prints the same log id.
