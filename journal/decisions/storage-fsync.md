@@ -122,3 +122,9 @@ A second full run, beside test suites on the other CPUs, was worse: 129,056 comm
 minutes (955 a second over the whole run), and 1,066 of 1,800 seconds within the objective. The host stole 1.3 to 2.9 CPUs in most of the
 slow minutes that were sampled. In ten minutes with almost no steal time, one second missed. Again there was no epoch change, disk use was flat, memory grew
 as in the first run, and the audit passed. No run has had a quiet machine for all 30 minutes.
+
+## Parameters of version 0.4.0
+
+The capacities of [log files](../../docs/formats.md#storage-files) double from 1 MiB to 64 MiB, or to a sixteenth of the [disk's capacity](../../docs/operations.md#disk-space). The next file is filled
+with zeros in the background, so that an fsync writes no metadata. Trimmed files of at least half that size
+are reused, and replaced by blank ones once the node has filled no file for 20 s.
