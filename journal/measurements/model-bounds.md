@@ -103,3 +103,37 @@ Tables have two generations of one to three rows. There are two keys and one cou
 | `checkpoint_full` | full | 6 | 1 shard, 1 checkpoint | 8,515,037 |
 | `checkpoint_two_shards_full` | full | 4 | 2 shards, 2 checkpoints | 2,900,809 |
 | `checkpoint_three_full` | full | 3 | 2 shards, 3 checkpoints | 7,017,304 |
+
+## The models of version 0.4.0
+
+| Driver | Rules | Covers | Largest bounds, not all at once |
+|---|---|---|---|
+| `log.pml` | 1-7 | Both append paths, holes, seal, repair, trim, reader, barrier; restarts, lost members; empty, old and damaged disks | 3 epochs, 3 offsets, 2 stripes of 3, f = 2, 2 controllers |
+| `barrier_bound_model.pml` | 7 | A read beside its barrier: lagging readers, aborts, expiry, uninspected entries, collisions, new epochs | 4 offsets, 2 keys |
+| `layout.pml` | 3, 4 | Paxos, which the log model treats as a write-once register; changes of servers and loss of disks | 2 instances, 3 ballots, f = 2 |
+| `transaction_verdict_model.pml` | 8 | Point and range reads, counters, hash collisions, eviction | 5 positions, 3 keys |
+| `transaction_commit_model.pml` | 9 | Resubmission, cancellation, slot reuse, the filter, conditions | 5 positions, 2 transactions |
+| `request_model.pml` | 9 | Commits, refusals and lookups of a key with a deadline, at any log time | 4 calls |
+| `key_fence_model.pml` | 9 | Delayed commits and refused repeats of one idempotency key; its deletion, discarded fences | 3 calls |
+| `key_id_model.pml` | 9 | The key id and the limited repeat of a key with a lifetime, which expires and is reused | 3 calls, 1 repeat |
+| `single_use_id_model.pml` | 9 | Different requests under one fixed id | 3 requests |
+| `transaction_read_model.pml` | 10 | Lagging readers, discarded versions, validation, stale and reused reads | 4 positions, 2 shards |
+| `checkpoint_model.pml` | 11 | Fuzzy checkpoints in slices, trim during a restore | 6 positions, 2 shards, 3 checkpoints |
+| `checkpoint_layer_model.pml` | 11 | Deltas, tombstones, and late or repeated manifests | 3 positions, 3 files, 2 writers |
+| `eviction_model.pml` | 11 | Eviction and deferred writes against checkpoints | 4 positions, 3 generations, 2 writers |
+| `stripe_removal_model.pml` | 6, 17 | The removal and return of a stripe, with late layouts, lost disks and discarded nodes | 6 nodes, 3 epochs |
+| `file_service_model.pml` | 17 | Publication, repair and deletion of files, with late layouts and lists, and lost or damaged disks | 4 nodes, 2 files, 3 epochs |
+| `restore_model.pml` | 12 | Restoring a backup among writing clients | |
+| `restore_takeover_model.pml` | 12 | Restores that pause, stop and replace each other | 3 restores |
+| `restore_repeat_model.pml` | 9, 12 | Repeats of a key that the backup holds, key fences before the restore's first record, a deletion's bound | 1 repeated key |
+| `witness_model.pml` | 16 | A rollback of all disks, a stale gateway, evicted timelines, forged witnesses, an accepted loss | 3 offsets, 4 epochs, 1 rollback |
+| `clock_model.pml` | 13 | Barrier rounds with one wrong and one silent clock, stamps, ticks, and any delay between two steps | 3 replicas, 1 gateway, 5 points in time |
+| `expiry_model.pml` | 13 | `validUntil`, refreshes, comparisons, purges and pins, under arbitrary stamps | 1 key, 2 transactions, 2 purges, 1 blind put |
+| `time_reset_model.pml` | 13 | Resets, restores and delayed stamps, for a hold, a time to live and a request with either kind of key | 2 resets; 2 holds and 2 buyers, or 3 calls |
+| `named_feed_model.pml` | 18 | Creation, acknowledgements, split commits, checkpoints, trims and restarts | 6 positions, 2 readers |
+| `split_commit_model.pml` | 14 | Parts and discards in any order, eviction, restore | 7 positions, 2 uploads |
+| `identity_model.pml` | 15 | Disks and processes of a former log, empty nodes, directories without a log id, read errors | 2 logs, 3 layout nodes, 1 spare |
+| `standby_model.pml` | 19 | Two clusters: the copy, holes, switchover and its refusal, failover, delayed requests, reads across a handover | 3 offsets, 6 changes of epoch |
+| `standby_file_model.pml` | 19 | A standby's checkpoint files, and the skip after a trim | 3 checkpoints |
+| `adoption_model.pml` | 15 | The offline comparison of directories without a log id: empty entries, read errors, unrepaired replicas | 3 offsets, 3 directories |
+| `adoption_quorum_model.pml` | 15 | Which log an adoption selects, with lost directories and one of a former log | 5 directories, 3 epochs |
