@@ -29,8 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 13: records and idempotency keys expire on time, whatever one clock says. */
 class ExpiryScenarioTest {
@@ -96,12 +96,14 @@ class ExpiryScenarioTest {
 
   /** One round at a time would take 30 commits of at least 50 ms each. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5})
-  void purgesBacklogWithoutWaitingForEachCommit(long seed) {
+  @CsvSource({"1, false", "1, true", "2, true", "3, true", "4, true", "5, true"})
+  void purgesBacklogWithoutWaitingForEachCommit(long seed, boolean isStaged) {
+    StagingSettings staging =
+        isStaged ? StagingSettings.ofInterval(MILLISECONDS.toNanos(2)) : StagingSettings.OFF;
     ClusterSpec spec =
         new ClusterSpec(
             ClusterSpec.of(1, 1, 1, 0).topology(),
-            NodeSettings.DEFAULT.withStaging(StagingSettings.ofInterval(MILLISECONDS.toNanos(2))),
+            NodeSettings.DEFAULT.withStaging(staging),
             MILLISECONDS.toNanos(10),
             MILLISECONDS.toNanos(1));
     cluster = SimulatedCluster.startCluster(seed, spec);
