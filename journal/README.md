@@ -99,6 +99,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 ### Clients and security
 
 - [The client's core](decisions/client-core.md)
+- [Details that left the pages for application developers](decisions/client-details-outside-the-manual.md)
 - [The cost of the clients](decisions/client-cost.md)
 - [The client's cache misses](decisions/client-cache-misses.md)
 - [What an application needs to adopt the store](decisions/client-distribution.md)
