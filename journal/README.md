@@ -24,6 +24,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Where a replica's CPU goes](decisions/storage-cpu.md)
 - [Log files that recover quickly and never lie](decisions/storage-recovery.md)
 - [Telling damage from a torn write](decisions/storage-damage.md)
+- [Upgrades from 0.1.0 and 0.2.0](decisions/upgrades-before-0.3.0.md)
 - [What `fullyReplicated` proves](decisions/verification.md)
 - [Storage nodes keep the checkpoint files](decisions/file-service.md)
 - [A replica owns its reserve](decisions/preallocated-capacity.md)
