@@ -18,10 +18,23 @@ import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.AdminMessage.TableSizesReply;
 import io.sealstore.protocol.message.AdminMessage.TableSizesRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.protocol.message.FileMessage.ReadFile;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.message.ReaderMessage.ShardScan;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.Row;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,10 +42,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -283,6 +298,45 @@ class EvictionScenarioTest {
         client.commitConditionally(OPTIONS, conditions, writes -> writes.delete(Key.of("a", "a"))));
   }
 
+  /** The scan stays queued while its connection is congested, and reads displace all others. */
+  @Test
+  void keepsPartitionOfQueuedScan() {
+    runFullCheckpoint(reader);
+    var gateway = new CongestedPeer(cluster.getSpec().settings().reader().maxQueuedBytes() / 2);
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, 0, 0);
+    var scan =
+        new ScanRequest(
+            1,
+            Priority.NORMAL,
+            selector,
+            Key.of(TABLE, "section-0"),
+            SortKeyRange.ALL,
+            ROW_COUNT,
+            /* isReverse= */ false);
+    IntConsumer partitionReader =
+        partition -> {
+          var read =
+              new ReadRequest(2, Priority.NORMAL, selector, List.of(createKey(partition, 0)));
+          deliverToReader(gateway, new ShardRead(1, read));
+          cluster.runFor(Duration.ofMillis(4));
+        };
+    deliverToReader(gateway, new ShardScan(1, scan));
+    IntStream.range(1, PARTITION_COUNT).forEach(partitionReader);
+    long lookupCount = reader.getCounter("reader_file_lookups");
+    partitionReader.accept(1);
+    assertThat(reader.getCounter("reader_file_lookups")).isGreaterThan(lookupCount);
+    assertThat(gateway.messages).hasOnlyElementsOfType(ReadReply.class);
+
+    gateway.queuedBytes = 0;
+    cluster.runFor(Duration.ofMillis(50));
+
+    assertThat(gateway.messages)
+        .filteredOn(ScanReply.class::isInstance)
+        .flatMap(reply -> ((ScanReply) reply).rows())
+        .map(Row::value)
+        .containsExactly(expectedValues.get(createKey(0, 0)), expectedValues.get(createKey(0, 1)));
+  }
+
   /** While some slices have no file, a restart replays the whole log, and not from those files. */
   @Test
   void evictsNothingThatFilesHoldInLaterVersion() {
@@ -335,6 +389,11 @@ class EvictionScenarioTest {
     cluster
         .getSimulation()
         .schedule(Duration.ofMillis(50).toNanos(), this::measureMemoryRepeatedly);
+  }
+
+  private void deliverToReader(Peer sender, Message message) {
+    SimulatedProcess process = Objects.requireNonNull(reader.getHost().findProcess());
+    process.runEvent(() -> process.getEnvironment().deliverMessage(sender, message));
   }
 
   private MessageRule holdFileReads(SimulatedNode node) {
@@ -406,5 +465,27 @@ class EvictionScenarioTest {
 
   private long sumCounters(String name) {
     return readers.stream().mapToLong(node -> node.getCounter(name)).sum();
+  }
+
+  private static final class CongestedPeer implements Peer {
+    final List<Message> messages = new ArrayList<>();
+    long queuedBytes;
+
+    CongestedPeer(long queuedBytes) {
+      this.queuedBytes = queuedBytes;
+    }
+
+    @Override
+    public void send(Message message) {
+      messages.add(message);
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return queuedBytes;
+    }
+
+    @Override
+    public void disconnect() {}
   }
 }
