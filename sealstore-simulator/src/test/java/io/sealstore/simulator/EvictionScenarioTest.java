@@ -38,6 +38,7 @@ import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -335,6 +336,41 @@ class EvictionScenarioTest {
         .flatMap(reply -> ((ScanReply) reply).rows())
         .map(Row::value)
         .containsExactly(expectedValues.get(createKey(0, 0)), expectedValues.get(createKey(0, 1)));
+  }
+
+  /**
+   * The reads of one event fill several batches. A scan of the restore may end between two of them,
+   * and then evicts its buckets at once, because the memory is above the limit.
+   */
+  @Test
+  void keepsPartitionsOfAdmittedReadsWhileRestoreEvicts() {
+    runFullCheckpoint(reader);
+    var gateway = new CongestedPeer(/* queuedBytes= */ 0);
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, 0, 0);
+    List<ShardRead> reads =
+        IntStream.range(0, 40)
+            .mapToObj(
+                partition -> Collections.nCopies(partition < 4 ? 64 : 1, createKey(partition, 0)))
+            .map(keys -> new ShardRead(1, new ReadRequest(1, Priority.NORMAL, selector, keys)))
+            .toList();
+    reader.restartWithMemoryLimit(LIMIT_BYTES / 4);
+    cluster.waitUntil(() -> reader.getHealth().reader().isReaderServing(), Duration.ofSeconds(10));
+    SimulatedProcess process = Objects.requireNonNull(reader.getHost().findProcess());
+
+    for (int round = 0; round < 3000 && reader.getMetric("reader_loading") == 1; round++) {
+      process.runEvent(
+          () -> reads.forEach(read -> process.getEnvironment().deliverMessage(gateway, read)));
+      cluster.runFor(Duration.ofNanos(100_000));
+    }
+
+    assertThat(gateway.messages)
+        .filteredOn(ReadReply.class::isInstance)
+        .isNotEmpty()
+        .filteredOn(reply -> !((ReadReply) reply).values().getFirst().isPresent())
+        .size()
+        .as("replies without their record")
+        .isZero();
+    reader.restartWithMemoryLimit(LIMIT_BYTES);
   }
 
   /** While some slices have no file, a restart replays the whole log, and not from those files. */

@@ -72,6 +72,9 @@ final class ReadService {
   private final Map<Reason, Counter> refusalCounters = new EnumMap<>(Reason.class);
   private final OnDemandTimer flushTimer;
 
+  /** Those of a running {@link #startRequests}, in which a result of the store may evict. */
+  private List<Waiter<ReadQuery>> startingWaiters = List.of();
+
   ReadService(
       Environment environment,
       ReaderSettings settings,
@@ -119,7 +122,9 @@ final class ReadService {
     List<Waiter<ReadQuery>> waiters =
         coldReads.selectReadyReads(state, queue.removeReady(state.getAppliedSnapshot()));
     if (!waiters.isEmpty()) {
+      startingWaiters = waiters;
       startRequests(state, waiters);
+      startingWaiters = List.of();
     }
     runValidations(state);
     if (state.getReplayer().isFenced()) {
@@ -152,6 +157,7 @@ final class ReadService {
   /** Adds what the unanswered requests need. The store must have delivered all results. */
   void addPartitionsInUse(PartitionsInUse partitions) {
     coldReads.addPartitionsInUse(partitions);
+    startingWaiters.forEach(starting -> ColdReads.addPartitions(starting.request, partitions));
     scheduler.forEachRequest(waiter -> ColdReads.addPartitions(waiter.request, partitions));
   }
 
