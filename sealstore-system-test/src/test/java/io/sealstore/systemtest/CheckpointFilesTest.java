@@ -203,6 +203,11 @@ class CheckpointFilesTest {
     Path clusterDirectory = directory.resolve("source");
     cluster = new ProcessCluster(clusterDirectory, new LocalTopology(1, 0, 2, 0, 1, 1, 1));
     cluster.startNodes();
+    // With equal capacities both stripes get files, whatever else uses the file system.
+    Path clusterFile = cluster.getClusterFile();
+    Files.writeString(clusterFile, "log_capacity_mib = 256\n" + Files.readString(clusterFile));
+    cluster.killAndLaunchNodes();
+    cluster.runSubcommand("status", "--wait").assertSuccess();
     table.writeCommits(cluster, COMMIT_COUNT);
     cluster.runSubcommand("checkpoint").assertSuccess();
     table.writeCommits(cluster, COMMIT_COUNT);

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Keeps the patches current. {@code scripts/mutation-check} runs them. */
 class MutantTest {
-  private static final int RULE_COUNT = 15;
+  private static final int RULE_COUNT = 19;
 
   @Test
   void appliesEveryPatch() throws IOException {
