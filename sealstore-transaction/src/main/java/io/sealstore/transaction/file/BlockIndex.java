@@ -32,6 +32,9 @@ public record BlockIndex(long[] keys, long[] endPositions, long[] bucketDigests)
   /** Returns the digest of {@code buckets} in {@code file}, which has this index, and below it. */
   public long computeDigest(CheckpointFile file, BucketRange buckets) {
     int from = buckets.from() - file.buckets().from();
+    if (from < 0 || from + buckets.getBucketCount() > bucketDigests.length) {
+      throw new MalformedDataException("file=" + file + " does not cover buckets=" + buckets);
+    }
     return Arrays.stream(bucketDigests, from, from + buckets.getBucketCount()).sum();
   }
 
