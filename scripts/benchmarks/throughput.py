@@ -123,7 +123,7 @@ def run_onsale(cluster, options):
     for pid_file in sorted((cluster.directory / "pids").glob("*.pid")):
         pids_by_role[pid_file.name.split("-")[0]].append(pid_file.read_text().split()[0])
     server_pids = [pid for pids in pids_by_role.values() for pid in pids]
-    storage_nodes = cluster.find_nodes("storage")
+    storage_nodes = [node for node in cluster.find_nodes("storage") if node["httpUrl"]]
     cpu_samples, thread_samples, usages = [], [], []
     # A long run's report exceeds a pipe's capacity, and would block while stderr is being read.
     with tempfile.TemporaryFile() as report_file:
