@@ -103,6 +103,4 @@ final class ChaosCommand implements Callable<Integer> {
             defaults.gatewayCount());
     return basePort == null ? topology.withFreePorts() : topology.withBasePort(basePort);
   }
-
-  /** The run destroys data, so it never uses a directory that holds any. */
 }
