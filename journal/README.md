@@ -152,6 +152,8 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Scaling out](measurements/scale-out.md)
 - [1,000 machines](measurements/thousand-machines.md)
 - [40M records on one machine](measurements/single-host.md)
+- [The last measurements of 0.4.0 on one host](measurements/one-host-0.4.0.md)
+- [Figures of earlier versions on one host](measurements/one-host-before-0.4.0.md)
 - [Where the time of a commit goes on 14 CPUs](measurements/threads-on-one-host.md)
 - [Baseline](measurements/baseline.md)
 - [The cost of a round trip on an event loop](measurements/gateway-cost.md)

@@ -177,7 +177,7 @@ Removing parts of the work from `ReplayBenchmark 2 2000 true`, at about 850 ns p
 | Batches of 256 writes instead of 64 | -3.0, -3.4, -1.3, -0.5% | No: hardly above the noise, and most entries are smaller |
 | Insert into a hash table in one pass, after checking its last slots | The insertion grew from 9% to 19% of a load's profile | No: the check is a cache miss |
 
-**The whole round, on an idle machine.** [benchmarks.md](../../docs/benchmarks.md#readers) has the method and the new figures.
+**The whole round, on an idle machine.** [Another entry](../measurements/one-host-before-0.4.0.md#readers) has the method and the new figures.
 The commit before the round (dd4ba8f) ran alternately for the restarts, and once for the rest. The newer commit also has other
 changes, among them a young generation of 320 MB instead of 128, which adds about 200 MB to the table above.
 

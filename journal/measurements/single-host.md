@@ -1,7 +1,7 @@
 # 40M records on one machine
 
 The goal was 500,000 commits/s of `onsale` on 32 CPUs within the latency objective, and at least 250,000. Neither is
-met: 250,000 is reached, but not within the objective ([figures](../../docs/benchmarks.md#one-machine-of-32-cpus)). The figures
+met: 250,000 is reached, but not within the objective ([figures](one-host-before-0.4.0.md#one-machine-of-32-cpus)). The figures
 before [the five-minute runs](#the-five-minute-runs) are single runs from before `73f6b11`, on a quiet virtual machine with touched memory, and unaudited
 unless marked. [The last section](#version-020) has the current state.
 Three earlier obstacles have their own pages: the [load generator](../decisions/overload.md#the-load-generator-sustained-its-own-overload),

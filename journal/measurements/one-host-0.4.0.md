@@ -1,0 +1,61 @@
+# The last measurements of 0.4.0 on one host
+
+[Benchmarks](../../docs/benchmarks.md) has the commands. Each series ran on another 32-core AMD EPYC virtual machine, so series do not compare. Every audit passed.
+CPU time and steal are in us per commit; steal is that of all 32 CPUs.
+
+## 14 CPUs
+
+No run had a refusal, a timeout or an unknown outcome. Rows are in the order of the runs.
+
+| Series | Build | Connections | Clients | Commits/s | Cold p99, ms | Seconds within the objective | Server CPU | Steal |
+|---|---|--:|--:|--:|--:|---|--:|--:|
+| 1 | 33b2f70a | 8 | 4,096 | 134,399 | 53.0 | 1 of 15 | 57.0 | 7.8 |
+| | | 384 | 3,584 | 119,217 | 39.4 | 0 of 12 | 68.7 | 0.4 |
+| | | 8 | 4,096 | 127,924 | 49.9 | 1 of 15 | 61.7 | 10.9 |
+| | | 384 | 3,584 | 114,402 | 39.2 | 0 of 12 | 68.3 | 3.6 |
+| | | 8 | 4,096 | 210,548 | 29.7 | 7 of 15 | 35.1 | 0 |
+| | | 384 | 3,584 | 147,440 | 29.4 | 5 of 12 | 59.1 | 0 |
+| 2 | 246be2e | 8 | 2,048 | 146,278 | 18.9 | 15 of 15 | 35.7 | 0 |
+| | 49fecbaa | 8 | 3,072 | 211,608 | 20.0 | 13 of 15 | 39.7 | 0 |
+| | 246be2e | 8 | 2,048 | 162,560 | 18.9 | 14 of 15 | 34.7 | 0 |
+| | 49fecbaa | 8 | 3,072 | 207,623 | 22.3 | 14 of 15 | 37.2 | 0 |
+| | 246be2e | 8 | 2,048 | 149,153 | 53.0 | 10 of 15 | 35.4 | 0 |
+| | 49fecbaa | 8 | 3,072 | 228,365 | 21.4 | 12 of 15 | 32.7 | 0 |
+
+- The medians of series 2 differ by 1.42 times, and the best seconds, 264,000 and 204,000, by 1.3. The first version's last run had several seconds below half its rate. It was not run with other client counts.
+- **A commit takes no less CPU than in the first version.** The gain is parallelism. Gateways take 9.4 to 10.5 against 11.1 to 11.9, and storage nodes 7.3 to 9.2 against 10.0 to 10.3, but readers 13.2 to 16.8 against 10.0.
+- Series 1 has no figure of the first version, because the script failed on nodes without metrics. Series 2 ran without that metric, and 0d5d838f fixed the script.
+- With 384 connections, the system time of the gateways' loops rises from 3.3 to 10.4, and that of the generator from 1.2 to 8.2. Those runs had 4 gateways instead of 3. No other client count was tried.
+
+The peers ran before each round of series 1, on fresh data. An earlier build reached [8.3 to 9.3 times PostgreSQL](one-host-before-0.4.0.md#14-cpus) with 192 connections, which was not repeated.
+
+| Store | Commits/s | Cold p99, ms | Server CPU | Steal, % |
+|---|---|---|---|---|
+| `valkey` | 13,749; 18,536; 17,889 | 45.1, 29.3, 31.6 | 298, 229, 236 | 3.9, 0, 0 |
+| `postgres-function` | 13,615; 17,416; 23,371 | 29.3, 24.3, 18.4 | 609, 564, 421 | 8.3, 0.6, 0 |
+
+## Expiring holds and idempotent payments
+
+One run each of 49fecbaa in series 2, without steal. The gap is 31%, and was [28%](../decisions/cost-of-expiry.md) in one pair before the changes that were meant to close it.
+
+| Form | Commits/s | Cold p99, ms | Gateways | Readers | Storage | All servers | Generator |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Plain | 242,174 | 41.2 | 9.0 | 17.6 | 6.9 | 35.7 | 10.3 |
+| With both | 167,253 | 44.5 | 12.8 | 30.0 | 9.6 | 55.3 | 15.1 |
+
+## Faults
+
+```sh
+scripts/benchmark faults --local-options=--warm-up --faults pause:sequencer kill:sequencer slow:gateway slow:reader
+```
+
+One run of 49fecbaa in series 2, on 32 CPUs with 0.1% of steal, at 154,890 of 198,278 commits/s. It had 4 epoch changes, and no refusal, timeout or unknown outcome.
+
+| Fault | Gap, ms | Cold p99 before; worst second, ms | Within 1.25 times after, s | Gap at the return, ms | Target |
+|---|--:|---|---|--:|---|
+| Sequencer paused | 356 | 9; 442 | 1 | 18 | Met |
+| Sequencer killed | 57 | 11; 61 | 1 | 20 | Met |
+| Slow gateway | 6 | 10; 42 | Not in 7 | 14 | **Missed** |
+| Slow reader | 13 | 13; 14 | 0 | 17 | Met |
+
+Earlier single runs, without the nodes' warm-up, had gaps of 429, 89, 36 and 7 ms, and a worst p99 of 614, 206, 324 and 14 ms.
