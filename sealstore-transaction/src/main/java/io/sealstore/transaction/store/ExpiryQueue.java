@@ -100,8 +100,9 @@ final class ExpiryQueue {
   }
 
   /**
-   * Makes the records due that expired before a reset of log time. A lowered element moves only
-   * towards the root, among those that were already visited.
+   * Makes the records due that expired before a reset of log time. A record that was written after
+   * the reset, but restored before its replay, becomes due at its expiry time. A lowered element
+   * moves only towards the root, among those that were already visited.
    */
   private void lowerDueTimes(long elementIndex, long maxMillis) {
     if (elementIndex >= elementCount || getMillis(elementIndex) > maxMillis) {
@@ -109,8 +110,13 @@ final class ExpiryQueue {
     }
     if (getMillis(elementIndex) > time.millis()) {
       findRecords(elementIndex);
-      if (Arrays.stream(matches.values, 0, matches.size).anyMatch(this::hasReachedExpiry)) {
-        placeElement(elementIndex, time.millis(), getLocator(elementIndex));
+      long dueMillis =
+          Arrays.stream(matches.values, 0, matches.size)
+              .map(record ->
+                  hasReachedExpiry(record) ? time.millis() : Records.getExpiryMillis(record))
+              .reduce(getMillis(elementIndex), Math::min);
+      if (dueMillis < getMillis(elementIndex)) {
+        placeElement(elementIndex, dueMillis, getLocator(elementIndex));
       }
     }
     for (int child = 1; child <= CHILD_COUNT; child++) {

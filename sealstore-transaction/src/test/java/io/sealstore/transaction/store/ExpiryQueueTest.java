@@ -90,6 +90,29 @@ class ExpiryQueueTest {
     assertThat(store.findDueMillis()).isEqualTo(800);
   }
 
+  /** A checkpoint's records can be newer than the offset from which its log is replayed. */
+  @Test
+  void returnsRecordThatIsRestoredBeforeReplayOfEarlierReset() {
+    Key key = Key.of("hold", "restored");
+    setLogTime(1000);
+    long resetPosition = ++position;
+    store.restoreRecord(
+        key.getEncoded(),
+        /* prefixOffset= */ 0,
+        key.getSortKeyOffset(),
+        key.getSortKeySize(),
+        /* valueOffset= */ 0,
+        /* valueSize= */ 0,
+        /* version= */ resetPosition + 1,
+        /* expiryMillis= */ 300);
+    store.setLogTime(
+        resetPosition,
+        new LogTime(100, List.of(new LogTime.Reset(resetPosition, 1000, 1000)), List.of()));
+
+    assertThat(takeExpiryTimes(299)).isEmpty();
+    assertThat(takeExpiryTimes(300)).isEqualTo(Map.of(key, 300L));
+  }
+
   @Test
   void returnsRecordThatResetEndsButNoIdempotencyRecord() {
     Key endedKey = Key.of("hold", "ended");
