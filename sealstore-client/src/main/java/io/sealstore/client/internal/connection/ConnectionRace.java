@@ -50,7 +50,7 @@ final class ConnectionRace {
     gatewayIds.stream().limit(MAX_ATTEMPT_COUNT).forEach(remainingIds::add);
     if (cause == Cause.PREFERENCE) {
       isStartingMigration = true;
-      registry.startingMigrationCount++;
+      registry.addStartingMigrations(1);
       registry.environment.schedule(ATTEMPT_INTERVAL_NANOS, this::endMigrationStart);
     }
     startAttempt();
@@ -89,7 +89,7 @@ final class ConnectionRace {
   }
 
   private void endMigrationStart() {
-    registry.startingMigrationCount -= isStartingMigration ? 1 : 0;
+    registry.addStartingMigrations(isStartingMigration ? -1 : 0);
     isStartingMigration = false;
   }
 

@@ -47,7 +47,7 @@ public final class GatewayRegistry {
   private List<String> localGatewayIds = List.of();
 
   /** The migrations whose first attempt is neither answered nor overdue. */
-  int startingMigrationCount;
+  private int startingMigrationCount;
 
   public GatewayRegistry(
       Environment environment, ClientHost host, PauseAwareClock clock, List<String> gatewayIds) {
@@ -94,6 +94,10 @@ public final class GatewayRegistry {
   /** Returns whether a connection may now leave a gateway that works. */
   boolean allowsMigration() {
     return startingMigrationCount < MAX_MIGRATION_COUNT;
+  }
+
+  void addStartingMigrations(int count) {
+    startingMigrationCount += count;
   }
 
   Peer openPeer(String gatewayId, PeerOwner owner) {
