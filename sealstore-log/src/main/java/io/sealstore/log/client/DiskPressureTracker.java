@@ -50,7 +50,7 @@ public final class DiskPressureTracker {
   }
 
   private DiskPressure getPressure() {
-    if (!pressure.fullNodeIds().isEmpty() && environment.getNanoTime() >= fullUntilNanos) {
+    if (environment.getNanoTime() >= fullUntilNanos) {
       pressure = DiskPressure.NONE;
     }
     return pressure;
