@@ -54,7 +54,7 @@ The sequence was: upgrade, roll back, upgrade with one storage node killed, fina
 
 ## From version 4 to 5
 
-`scripts/upgrade-check ed14c400 --rate 500` ran the same sequence between two real builds, on 11 nodes with TLS and eight busy cores. It made 34 restarts and one kill in 300 s.
+`scripts/upgrade-check ed14c400 --rate 500` ran the same sequence between two real builds, on 11 nodes with TLS and eight busy cores. It made 34 restarts and one kill in 300 s. A repetition against `c6c7649c`, on a busy machine, had 636 commits/s, no failed call and a longest gap of 219 ms.
 
 | New build | Commits/s of `onsale` | Failed calls | Longest commit gap | Audit, history |
 |---|---|---|---|---|

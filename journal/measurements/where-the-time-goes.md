@@ -75,8 +75,9 @@ The other 30 ms of the median are between the client and the gateway's loop.
   A second thread and a higher priority changed nothing. Only fewer round trips can help, as in `--one-round-trip`, or shared connections, or a network that does not run on the same cores.
 - **The tail is slower machines, generators included.** The median generator's p99 was 173 ms in a typical second. That of the generator that lost 1.15 cores was 827 ms. A slow gateway now loses its clients, but nothing can move a slow client.
   The probe, which has no collector, checkpoint or conflict, misses the objective sevenfold on these machines.
-- **Refusals come in bursts.** Four of 30 periods of 20 s had two thirds of them. None was for disk space, memory or a late checkpoint. What starts a burst was not traced.
-- **The latency rose during the run,** from a typical p99 of about 135 ms in the first three minutes to 200 ms. The data grows by 40%, which may be the reason.
+- **Refusals come in bursts.** Four of 30 periods of 20 s had two thirds of them. None was for disk space, memory or a late checkpoint.
+  In each of the four, a storage node lost about one of its two cores to steal, and both readers of the busiest shard lost 0.4 to 1.5 cores, against 0.2 in a calm period. That is a correlation: a quorum hides one slow replica, but nothing hides a shard whose readers are both slow.
+- **The latency rose during the run,** from a typical p99 of about 135 ms in the first three minutes to 200 ms. Steal rose too, and the data grows with each order.
 - **A restart replays up to 3.7 GB of log.** [The reader's start](../decisions/reader-start.md#what-stands-in-the-way) has the options.
 
 ## Wrong guesses
