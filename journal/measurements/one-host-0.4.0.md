@@ -59,3 +59,40 @@ One run of 49fecbaa in series 2, on 32 CPUs with 0.1% of steal, at 154,890 of 19
 | Slow reader | 13 | 13; 14 | 0 | 17 | Met |
 
 Earlier single runs, without the nodes' warm-up, had gaps of 429, 89, 36 and 7 ms, and a worst p99 of 614, 206, 324 and 14 ms.
+
+## 32 CPUs
+
+Series 3 is one run each of c6c7649c, with 40M records. None had an epoch change, a timeout or an unknown outcome. Ten minutes were not run.
+
+| Run | Commits/s | Refusals/s | Cold p50; p99, ms | Gateways | Readers | All servers | Generator | Steal |
+|---|--:|--:|---|--:|--:|--:|--:|--:|
+| Open loop, disk | 227,638 | 20,133 | 21.2; refused | 23.7 | 24.5 | 60.5 | 25.8 | 9.0 |
+| Open loop, `tmpfs` | 254,445 | 0 | 9.2; 36.9 | 20.7 | 23.5 | 55.5 | 22.0 | 4.5 |
+| Closed loop, `tmpfs`, 4 shards | 384,975 | 0 | 18.4; 49.9 | 13.9 | 27.7 | 51.5 | 13.3 | 1.6 |
+
+```
+worst cold p99 by 3 s, ms (- is refused)
+disk   236 389 248 240 181   -   -  60  48  49  45  54 109 117 112 346 239   -  29  27
+tmpfs   43 116  34  27  24  39  30  25  30  21  26  26  25  20  22  20  22  24  25  22
+disk writes, MB/s
+disk   375 350 350 375 374 286 410 451 410 445 416 439 399 395 361 385 378 313 472 310
+```
+
+- **The plateaus of high latency appeared only on the disk,** where the writes meanwhile fell below 400 MB/s, from 410 to 450. That points to the disk, but it is one pair, and the run on the disk had twice the steal.
+- ed14c400, on the disk at `--rate 400000` for 45 s, had committed 175, 223 and 208 thousand a second, with 103, 32 and 48 thousand refusals a second, and 0, 12 and 8 seconds within the objective. It did not alternate with these runs.
+- At the ceiling, a commit takes 65 us with the generator, so 25 CPUs are busy, and 32 would give 490,000 commits/s. The target of 600,000 needs 53 us. The busiest thread was a reader's loop, at 77%.
+
+## Eviction
+
+One run in series 3 at a third of the default size, with 0.02% of steal. The limit was 301 MiB per reader, the load took 41 s, and no reader diverged.
+
+| | In memory | With eviction |
+|---|---|---|
+| Commits/s; cold p99, ms | 258,603; 21.6 | 217,380; 22.7, with 4,009 lookups |
+| A read when idle: p50; p99, ms | 1.1; 4.2 | 2.9; 10.1 |
+| A read at 75% load | 3.2; 9.1 | 5.0; 17.3 |
+
+## Standby
+
+One run in series 3, with 0.2% of steal. The lag had a median of 42 ms, a p99 of 52 ms and a maximum of 132 ms. The rate of commits was not recorded.
+The commit gaps were 244 ms at the switchover, 198 ms at the switchback, and 330, 544 and 122 ms at the interrupted ones and the forced failover. That lost 313 acknowledged commits, all of which its export had. The history showed no violation.
