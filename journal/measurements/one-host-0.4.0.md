@@ -96,3 +96,6 @@ One run in series 3 at a third of the default size, with 0.02% of steal. The lim
 
 One run in series 3, with 0.2% of steal. The lag had a median of 42 ms, a p99 of 52 ms and a maximum of 132 ms. The rate of commits was not recorded.
 The commit gaps were 244 ms at the switchover, 198 ms at the switchback, and 330, 544 and 122 ms at the interrupted ones and the forced failover. That lost 313 acknowledged commits, all of which its export had. The history showed no violation.
+
+A second run, of f1f81021 on another machine with 0.5% of steal, recorded the rate: `onsale` committed 44,095/s without a refusal, so the target's 50,000 were not offered. The lag was 43, 52 and 62 ms, and the gaps were 283, 128, 341, 563 and 147 ms.
+The forced failover lost 295 commits, all of them exported, and the history showed no violation.
