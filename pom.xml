@@ -4,7 +4,7 @@
 
   <groupId>io.sealstore</groupId>
   <artifactId>sealstore-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A transactional key-value store on a replicated shared log.</description>
 

@@ -3,7 +3,7 @@
   <parent>
     <artifactId>sealstore-parent</artifactId>
     <groupId>io.sealstore</groupId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <modelVersion>4.0.0</modelVersion>
   <artifactId>sealstore-client-bundle</artifactId>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.sealstore</groupId>
     <artifactId>sealstore-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>sealstore-simulator</artifactId>

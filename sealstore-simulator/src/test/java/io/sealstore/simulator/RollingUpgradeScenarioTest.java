@@ -20,18 +20,21 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes of this build's version and of the previous one, and the change of the cluster version. */
+/** Nodes of this build's version and of an earlier one, and the change of the cluster version. */
 @SuppressWarnings("NullAway.Init")
+@ParameterizedClass
+@ValueSource(ints = {4, 5})
 class RollingUpgradeScenarioTest {
-  private static final int OLD_VERSION = VersionRange.SUPPORTED.lowest();
   private static final int NEW_VERSION = VersionRange.SUPPORTED.highest();
-  private static final VersionRange OLD_RELEASE = new VersionRange(OLD_VERSION, OLD_VERSION);
   private static final VersionRange NEW_RELEASE = VersionRange.SUPPORTED;
   private static final Key SALES = Key.of("sales", "count");
 
+  @Parameter int oldVersion;
   @AutoClose private SimulatedCluster cluster;
   private AsyncSealstoreClient client;
   private int saleCount;
@@ -42,9 +45,9 @@ class RollingUpgradeScenarioTest {
     startCluster(seed);
 
     restartNodes(cluster.getNodes(), NEW_RELEASE);
-    restartNodes(cluster.getNodes().reversed(), OLD_RELEASE);
+    restartNodes(cluster.getNodes().reversed(), getOldRelease());
     restartNodes(cluster.getNodes(), NEW_RELEASE);
-    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(OLD_VERSION);
+    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(oldVersion);
     finalizeUpgrade();
     cluster.getNodes().forEach(SimulatedNode::losePower);
     cluster.getNodes().forEach(SimulatedNode::start);
@@ -70,14 +73,14 @@ class RollingUpgradeScenarioTest {
     for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
       cluster
           .getOperator()
-          .sendRequest(server.getId(), id -> new TrimLease(id, 1, 5000, OLD_VERSION));
+          .sendRequest(server.getId(), id -> new TrimLease(id, 1, 5000, oldVersion));
     }
     assertRefusal("a running backup or export does not support");
 
     cluster.runFor(Duration.ofSeconds(5));
     assertThat(requestFinalization(/* isDryRun= */ true)).isEmpty();
     cluster.runFor(Duration.ofSeconds(2));
-    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(OLD_VERSION);
+    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(oldVersion);
   }
 
   @Test
@@ -87,13 +90,13 @@ class RollingUpgradeScenarioTest {
     MessageRule seals = cluster.holdMessages(Seal.class);
     assertThat(requestFinalization(/* isDryRun= */ false)).isEmpty();
 
-    restartNode(cluster.getNodes(Role.READER).getFirst(), OLD_RELEASE);
+    restartNode(cluster.getNodes(Role.READER).getFirst(), getOldRelease());
     cluster.runFor(Duration.ofMillis(300));
     seals.releaseMessages();
     cluster.runFor(Duration.ofSeconds(2));
 
     sellTicket();
-    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(OLD_VERSION);
+    assertThat(cluster.getLayout().clusterVersion()).isEqualTo(oldVersion);
   }
 
   @Test
@@ -102,15 +105,19 @@ class RollingUpgradeScenarioTest {
     restartNodes(cluster.getNodes(), NEW_RELEASE);
     finalizeUpgrade();
 
-    restartNode(cluster.getNodes(Role.READER).getFirst(), OLD_RELEASE);
+    restartNode(cluster.getNodes(Role.READER).getFirst(), getOldRelease());
 
     assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(1)))
         .hasStackTraceContaining("the cluster has been finalized at clusterVersion=" + NEW_VERSION);
   }
 
+  private VersionRange getOldRelease() {
+    return new VersionRange(VersionRange.FIRST_VERSION, oldVersion);
+  }
+
   private void startCluster(long seed) {
     cluster = new SimulatedCluster(new Simulation(seed), ClusterSpec.of(1, 1, 1, 0));
-    cluster.getNodes().forEach(node -> node.setVersions(OLD_RELEASE));
+    cluster.getNodes().forEach(node -> node.setVersions(getOldRelease()));
     cluster.startNodes();
     cluster.waitUntilServing();
     client = cluster.connectClient().getApi();

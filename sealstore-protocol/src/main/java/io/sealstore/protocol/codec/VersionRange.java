@@ -7,8 +7,8 @@ public record VersionRange(int lowest, int highest) {
   /** The first version that negotiates. Everything without {@link Since} belongs to it. */
   public static final int FIRST_VERSION = 4;
 
-  /** The versions of this build: its own, and at most the previous one. */
-  public static final VersionRange SUPPORTED = new VersionRange(4, 5);
+  /** The versions of this build: its own, and each at which the previous release can run. */
+  public static final VersionRange SUPPORTED = new VersionRange(4, 6);
 
   /** Returns the first version that has a message, component or enum constant. */
   public static int getFirstVersion(AnnotatedElement element) {
