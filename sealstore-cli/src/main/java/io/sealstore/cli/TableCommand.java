@@ -93,7 +93,7 @@ final class TableCommand {
 
     @Override
     SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
-      return admin.updateSettings(settings -> settings.withQuota(pattern, limit.quotaBytes));
+      return admin.updateQuota(pattern, limit.quotaBytes);
     }
   }
 

@@ -2,6 +2,7 @@ package io.sealstore.systemtest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -24,6 +25,7 @@ import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.security.SettingsAdmin;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
+import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.IdentityRule;
 import java.io.IOException;
@@ -34,8 +36,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -311,6 +315,34 @@ class AccessTest {
   }
 
   @Test
+  void delayedGrantDoesNotEndLaterRevocation() throws Exception {
+    secure.issueIdentity("delayed", "read-only");
+    UnaryOperator<IdentityRule> grant = rule -> rule.addGrant("event", Access.READ_ONLY);
+    var isFirstAttempt = new AtomicBoolean(true);
+    try (var admin = connectAdmin();
+        var other = connectAdmin()) {
+      admin.updateRule("delayed", IdentityRule::revokeAccess);
+
+      assertThatThrownBy(() ->
+              admin.updateRule(
+                  "delayed",
+                  rule -> {
+                    if (isFirstAttempt.getAndSet(false)) {
+                      assertThatNoException()
+                          .isThrownBy(() -> {
+                            other.updateRule("delayed", grant);
+                            other.updateRule("delayed", IdentityRule::revokeAccess);
+                          });
+                    }
+                    return grant.apply(rule);
+                  }))
+          .hasMessageContaining("another command has changed identity=delayed");
+
+      assertThat(admin.fetchSettings().getRule("delayed").isRevoked()).isTrue();
+    }
+  }
+
+  @Test
   void servesNoRecordsUntilGatewayHasReadGrants() throws Exception {
     ProcessCluster cluster = secure.cluster();
     int shard = BucketRange.ofShard(0, 2).contains(getBucket(ClusterSettings.KEY)) ? 0 : 1;
@@ -357,6 +389,11 @@ class AccessTest {
       restored.runCommand("get payment p1 --identity=marketing").assertFailure("PERMISSION_DENIED");
       restored.runCommand("get event e1 --identity=marketing").assertSuccess();
     }
+  }
+
+  private static SettingsAdmin connectAdmin() {
+    return new SettingsAdmin(
+        ClientConfig.load(secure.cluster().getClusterFile()).withIdentity("admin"));
   }
 
   private static int getBucket(Key key) {

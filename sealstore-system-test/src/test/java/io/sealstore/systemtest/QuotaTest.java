@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
+import io.sealstore.tools.security.SettingsAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +71,34 @@ class QuotaTest {
     assertThat(secure.readLogs()).containsPattern("identity=admin .*added=.dropping old");
     secure.runCommand("table drop old").assertFailure("table=old has no records");
     secure.runCommand("put old a --value=b").assertSuccess();
+  }
+
+  @Test
+  void resumedDropKeepsPutsThatFollowItsRepeat() throws Exception {
+    try (SealstoreClient client = secure.connectClient("read-write")) {
+      IntStream.range(0, 20).forEach(index -> growPartition(client, "seat", index));
+      Process firstDrop =
+          CommandResult.createCommand(
+                  "table", "drop", "seat", "--config=" + secure.cluster().getClusterFile())
+              .start();
+      try (var admin = new SettingsAdmin(ClientConfig.load(secure.cluster().getClusterFile()))) {
+        while (admin.fetchSettings().droppedTables().isEmpty()) {
+          assertThat(firstDrop.isAlive()).isTrue();
+        }
+        sendSignal(firstDrop, "STOP");
+        secure.runCommand("table drop seat").assertSuccess();
+        putRecords(client, "seat", 200);
+
+        sendSignal(firstDrop, "CONT");
+
+        assertThat(firstDrop.waitFor(ProcessCluster.TIMEOUT)).isTrue();
+      } finally {
+        firstDrop.destroyForcibly();
+      }
+      List<VersionedRecord> records = new ArrayList<>();
+      client.scanTable("seat", records::addAll);
+      assertThat(records).hasSize(200);
+    }
   }
 
   @Test
@@ -142,6 +174,12 @@ class QuotaTest {
 
       cluster.runSubcommand("put", "click0", "a", "--value=b").assertFailure("QUOTA_EXCEEDED");
     }
+  }
+
+  private static void sendSignal(Process process, String signal) throws Exception {
+    CommandResult.runProcess(
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()))
+        .assertSuccess();
   }
 
   private static void waitUntilResponse(String nodeId, String expectedText) throws Exception {

@@ -3,19 +3,14 @@ package io.sealstore.tools.security;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
-import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
-import io.sealstore.client.ReadTransaction;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Timing;
-import io.sealstore.protocol.transaction.IdempotencyRecord;
-import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.transport.AdminClient;
 import io.sealstore.transport.security.ClusterSettings;
@@ -27,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Administers the {@link ClusterSettings}, and the tables that they limit. */
 public final class SettingsAdmin implements AutoCloseable {
@@ -40,20 +36,18 @@ public final class SettingsAdmin implements AutoCloseable {
 
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
 
-  /** An overload may be the reason for the change. */
-  private static final TransactionOptions OPTIONS =
-      TransactionOptions.DEFAULT.withPriority(Priority.HIGH);
-
   private final ClientConfig config;
   private final SealstoreClient client;
+  private final SettingsRecord record;
 
   public SettingsAdmin(ClientConfig config) {
     this.config = config;
     this.client = SealstoreClient.connect(config);
+    this.record = new SettingsRecord(client);
   }
 
   public ClusterSettings fetchSettings() {
-    return client.runReadOnly(OPTIONS, SettingsAdmin::readSettings).value();
+    return record.fetchSnapshot().settings();
   }
 
   /** Changes the rule of the client identity {@code name}. */
@@ -70,30 +64,22 @@ public final class SettingsAdmin implements AutoCloseable {
       throw new IllegalArgumentException(
           "identity=" + name + " cannot limit itself; use another admin with --identity");
     }
-    return updateSettings(settings -> {
-      // A gateway may not know it yet, so two administrators could revoke each other.
-      if (settings.getRule(credentials.getIdentity()).hasGrants()) {
-        throw new IllegalArgumentException(credentials.getIdentity() + " has just been limited");
-      }
-      return settings.updateRule(name, update);
-    });
+    return updateSettings(
+        "identity=" + name,
+        settings -> {
+          // A gateway may not know it yet, so two administrators could revoke each other.
+          if (settings.getRule(credentials.getIdentity()).hasGrants()) {
+            throw new IllegalArgumentException(
+                credentials.getIdentity() + " has just been limited");
+          }
+          return settings.updateRule(name, update);
+        });
   }
 
-  /** Returns when the nodes apply the change. */
-  public Change updateSettings(UnaryOperator<ClusterSettings> update) throws InterruptedException {
-    Position position =
-        client
-            .runTransaction(
-                OPTIONS,
-                transaction -> {
-                  byte[] value = update.apply(readSettings(transaction)).encodeValue();
-                  transaction.put(ClusterSettings.KEY, value);
-                  // Full readers and disks accept a deletion, and may be the reason for the change.
-                  transaction.delete(IdempotencyRecord.ABSENT_KEY);
-                  return true;
-                })
-            .position();
-    return new Change(position.value(), waitForNodes(position.value()));
+  /** With null, removes the quota of {@code pattern}. */
+  public Change updateQuota(String pattern, @Nullable Long quotaBytes) throws InterruptedException {
+    return updateSettings(
+        "the quota of table=" + pattern, settings -> settings.withQuota(pattern, quotaBytes));
   }
 
   /** Returns the largest first. The sizes are those of each shard's most current reader. */
@@ -105,23 +91,41 @@ public final class SettingsAdmin implements AutoCloseable {
 
   /**
    * Deletes all records and counters of {@code table}, and returns their number. Gateways refuse
-   * its puts meanwhile, and after an interruption until a repeat has finished.
+   * its puts meanwhile, and after an interruption until a repeat has finished. Overlapping calls
+   * share one drop, and none deletes anything once another has finished it.
    */
   public long dropTable(String table) throws InterruptedException {
     Key.checkTable(table);
     var deleter = new TableDeleter(client, table);
+    SettingsRecord.Plan plan = record.createPlan("the drop of table=" + table);
     if (!fetchSettings().droppedTables().contains(table) && deleter.isEmpty()) {
       throw new IllegalArgumentException("table=" + table + " has no records and no counters");
     }
-    var _ = updateSettings(settings -> settings.withDrop(table, /* isRunning= */ true));
-    long deletedCount = deleter.deleteAll();
-    var _ = updateSettings(settings -> settings.withDrop(table, /* isRunning= */ false));
-    return deletedCount;
+    var _ =
+        waitForNodes(
+            record.commitChange(plan, settings -> settings.withDrop(table, /* isRunning= */ true)));
+    SettingsRecord.Snapshot snapshot = record.fetchSnapshot();
+    while (snapshot.settings().droppedTables().contains(table)) {
+      if (deleter.tryDeleteAll(snapshot.createPrecondition())) {
+        record.replaceIfUnchanged(
+            plan, snapshot, snapshot.settings().withDrop(table, /* isRunning= */ false));
+      }
+      snapshot = record.fetchSnapshot();
+    }
+    var _ = waitForNodes(snapshot.version());
+    return deleter.getDeletedCount();
   }
 
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Returns when the nodes apply the change. */
+  private Change updateSettings(String subject, UnaryOperator<ClusterSettings> update)
+      throws InterruptedException {
+    long version = record.commitChange(record.createPlan(subject), update);
+    return new Change(version, waitForNodes(version));
   }
 
   private List<String> waitForNodes(long version) throws InterruptedException {
@@ -160,12 +164,5 @@ public final class SettingsAdmin implements AutoCloseable {
     return reply.samples().stream()
         .anyMatch(sample ->
             sample.name().equals(ClusterSettings.VERSION_METRIC) && sample.value() >= version);
-  }
-
-  private static ClusterSettings readSettings(ReadTransaction transaction) {
-    return transaction
-        .get(ClusterSettings.KEY)
-        .map(ClusterSettings::parseValue)
-        .orElse(ClusterSettings.EMPTY);
   }
 }

@@ -2,13 +2,12 @@ package io.sealstore.tools.security;
 
 import io.sealstore.client.CounterValue;
 import io.sealstore.client.NotAppliedException;
-import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -46,34 +45,44 @@ final class TableDeleter {
     }
   }
 
-  /** Returns the number of deleted records and counters, once a scan has found none. */
-  long deleteAll() {
-    do {
-      try {
-        var _ =
-            client.scanTable(
-                OPTIONS,
-                table,
-                page -> writePage(page, (writes, record) -> writes.delete(record.key())));
-        var _ =
-            client.scanCounterTable(
-                OPTIONS, table, page -> writePage(page, TableDeleter::resetCounter));
-      } catch (NotAppliedException e) {
-        // The scan has outlived its snapshot, or a counter has changed since.
-        if (e.getReason() != Reason.SNAPSHOT_TOO_OLD && e.getReason() != Reason.OUT_OF_BOUNDS) {
-          throw e;
-        }
-      }
-    } while (!isEmpty());
+  long getDeletedCount() {
     return deletedCount;
   }
 
-  private <T> void writePage(List<T> page, BiConsumer<WriteOperations, T> writer) {
+  /**
+   * Returns whether a scan has found the table empty afterwards. Each transaction requires {@code
+   * precondition}, and the call ends when that fails.
+   */
+  boolean tryDeleteAll(Precondition precondition) {
+    try {
+      var _ =
+          client.scanTable(
+              OPTIONS,
+              table,
+              page ->
+                  writePage(page, precondition, (writes, record) -> writes.delete(record.key())));
+      var _ =
+          client.scanCounterTable(
+              OPTIONS, table, page -> writePage(page, precondition, TableDeleter::resetCounter));
+      return isEmpty();
+    } catch (NotAppliedException e) {
+      // The scan has outlived its snapshot, or a counter or the settings have changed since.
+      return switch (e.getReason()) {
+        case SNAPSHOT_TOO_OLD, OUT_OF_BOUNDS, CONDITION_FAILED -> false;
+        default -> throw e;
+      };
+    }
+  }
+
+  private <T> void writePage(
+      List<T> page, Precondition precondition, BiConsumer<WriteOperations, T> writer) {
     for (int start = 0; start < page.size(); start += BATCH_SIZE) {
       List<T> batch = page.subList(start, Math.min(page.size(), start + BATCH_SIZE));
       var _ =
           client.commitConditionally(
-              OPTIONS, Map.of(), writes -> batch.forEach(item -> writer.accept(writes, item)));
+              OPTIONS,
+              List.of(precondition),
+              writes -> batch.forEach(item -> writer.accept(writes, item)));
       deletedCount += batch.size();
     }
   }

@@ -131,15 +131,18 @@ public final class AdmissionControl {
     return (long) KEY_OVERHEAD_BYTES + key.getEncoded().length;
   }
 
-  /** Deletes end a lack of space, so the record of their idempotency key does not count. */
+  /**
+   * Deletes end a lack of space, so the record of their idempotency key does not count, nor do the
+   * two of a change of the settings.
+   */
   public static boolean hasOnlyDeletes(TransactionRecord record) {
     List<Mutation> mutations = record.mutations();
     List<Mutation> puts =
-        mutations.stream().filter(mutation -> !mutation.isDelete()).limit(2).toList();
+        mutations.stream().filter(mutation -> !mutation.isDelete()).limit(3).toList();
     boolean isKeyedDelete =
-        puts.size() == 1
-            && mutations.size() > 1
-            && Key.isInSystemTable(puts.getFirst().key().getEncoded(), 0);
+        puts.size() <= 2
+            && mutations.size() > puts.size()
+            && puts.stream().allMatch(put -> Key.isInSystemTable(put.key().getEncoded(), 0));
     return record.counterUpdates().isEmpty() && (puts.isEmpty() || isKeyedDelete);
   }
 
