@@ -314,7 +314,8 @@ class FormerLogClientScenarioTest {
                 caller.runReadOnly(STALE_OPTIONS.withMinimumPosition(position), tx -> tx.get(SEAT)),
             caller ->
                 caller.commitConditionally(
-                    OPTIONS, List.of(Precondition.ofVersion(SEAT, position.value())), writer));
+                    OPTIONS, List.of(Precondition.ofVersion(SEAT, position.value())), writer),
+            caller -> caller.commitConditionally(OPTIONS, List.of(), writer));
 
     for (var call : calls) {
       var result = call.apply(cluster.connectClient().getApi().createClientForLog(logId));

@@ -88,6 +88,18 @@ class HttpTransactionTest {
       postJson("scan-table", Map.of("table", table, "options", options), expectedStatus);
       putSeat("free");
       postJson("commit", createSale(Map.of("options", options)), expectedStatus);
+      postJson("commit", Map.of("deletes", List.of(seat), "options", options), expectedStatus);
+      for (String route : List.of("position", "transaction-id", "rollback")) {
+        postJson(route, Map.of("options", options), expectedStatus);
+      }
+      postJson("unreserve", Map.of("reservationId", "7", "options", options), expectedStatus);
+      var rollback =
+          Map.of(
+              "idempotencyKey", table + presentedId,
+              "idempotencyDeadlineMillis", System.currentTimeMillis() + 3_600_000,
+              "options", options);
+      assertThat(postJson("rollback", rollback, presentedId == logId ? 200 : 504).has("forgotten"))
+          .isEqualTo(presentedId != logId);
     }
     gateway.getPath("/v1/changes?logId=" + (logId ^ 2)).parseJson(410);
   }

@@ -38,26 +38,44 @@ public final class ApiRoutes {
     var deleter = new DeletionHandler(clients::getSharedClient, deletions);
     var reservations = new ReservationHandler(clients::getSharedClient);
     var feeds = new FeedHandler(clients::createClient);
+    var logIds = new LogIdCheck(clients::getSharedClient);
     var pages = new ChangePages();
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
         Route.ofPost("/v1/scan", Access.READ_ONLY, ScanRequest.class, reads::scanPartition),
         Route.ofPost("/v1/scan-counters", Access.READ_ONLY, ScanRequest.class, reads::scanCounters),
         Route.ofPost("/v1/scan-table", Access.READ_ONLY, TableScanRequest.class, reads::scanTable),
-        Route.ofPost("/v1/position", Access.READ_ONLY, PositionRequest.class, reads::fetchPosition),
+        Route.ofPost(
+            "/v1/position",
+            Access.READ_ONLY,
+            PositionRequest.class,
+            logIds.guardHandler(reads::fetchPosition)),
         Route.ofPost(
             "/v1/transaction-id",
             Access.READ_ONLY,
             TransactionIdRequest.class,
-            commits::createTransactionId),
+            logIds.guardHandler(commits::createTransactionId)),
         Route.ofPost("/v1/commit", Access.READ_WRITE, CommitRequest.class, commits::commitWrites),
         Route.ofPost(
-            "/v1/rollback", Access.READ_WRITE, RollbackRequest.class, commits::rollBackTransaction),
-        Route.ofPost("/v1/retry", Access.READ_WRITE, RetryRequest.class, reservations::awaitRetry),
+            "/v1/rollback",
+            Access.READ_WRITE,
+            RollbackRequest.class,
+            logIds.guardHandler(commits::rollBackTransaction)),
         Route.ofPost(
-            "/v1/reserve", Access.READ_WRITE, ReserveRequest.class, reservations::pollTurn),
+            "/v1/retry",
+            Access.READ_WRITE,
+            RetryRequest.class,
+            logIds.guardHandler(reservations::awaitRetry)),
         Route.ofPost(
-            "/v1/unreserve", Access.READ_WRITE, UnreserveRequest.class, reservations::releaseTurn),
+            "/v1/reserve",
+            Access.READ_WRITE,
+            ReserveRequest.class,
+            logIds.guardHandler(reservations::pollTurn)),
+        Route.ofPost(
+            "/v1/unreserve",
+            Access.READ_WRITE,
+            UnreserveRequest.class,
+            logIds.guardHandler(reservations::releaseTurn)),
         Route.ofPost(
             "/v1/delete-range", Access.READ_WRITE, ScanRequest.class, deleter::deleteRange),
         Route.ofPost(
@@ -67,13 +85,20 @@ public final class ApiRoutes {
             deleter::deleteIdempotencyKeys),
         // A lookup cancels a transaction that is still undecided.
         Route.ofPost(
-            "/v1/outcome", Access.READ_WRITE, OutcomeRequest.class, commits::resolveOutcome),
-        Route.ofPost("/v1/read-feed", Access.READ_ONLY, ReadFeedRequest.class, feeds::readPage),
+            "/v1/outcome",
+            Access.READ_WRITE,
+            OutcomeRequest.class,
+            logIds.guardHandler(commits::resolveOutcome)),
+        Route.ofPost(
+            "/v1/read-feed",
+            Access.READ_ONLY,
+            ReadFeedRequest.class,
+            logIds.guardHandler(feeds::readPage)),
         Route.ofPost(
             "/v1/acknowledge-feed",
             Access.READ_ONLY,
             AcknowledgeFeedRequest.class,
-            feeds::acknowledgePosition),
+            logIds.guardHandler(feeds::acknowledgePosition)),
         // A client remembers the positions that it reads, and a subscriber chooses its own.
         Route.ofGet(
                 "/v1/changes",

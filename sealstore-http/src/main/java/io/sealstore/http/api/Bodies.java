@@ -8,6 +8,7 @@ import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.http.api.LogIdCheck.CheckedRequest;
 import io.sealstore.http.json.Required;
 import io.sealstore.http.server.TraceIds;
 import io.sealstore.protocol.transaction.Priority;
@@ -140,7 +141,8 @@ interface Bodies {
       @Nullable List<Key> keys,
       @Nullable List<Key> counters,
       @Nullable String idempotencyKey,
-      @Required Options options) {}
+      @Required Options options)
+      implements CheckedRequest {}
 
   record ReserveRequest(
       @Required Long reservationId,
@@ -150,11 +152,13 @@ interface Bodies {
       @Nullable String idempotencyKey,
       @Nullable Integer attemptMillis,
       @Nullable Integer remainingMillis,
-      @Nullable Options options) {}
+      @Nullable Options options)
+      implements CheckedRequest {}
 
   record ReserveResponse(String status) {}
 
-  record UnreserveRequest(@Required Long reservationId, @Nullable Options options) {}
+  record UnreserveRequest(@Required Long reservationId, @Nullable Options options)
+      implements CheckedRequest {}
 
   record UnreserveResponse() {}
 
@@ -169,7 +173,7 @@ interface Bodies {
 
   record DeleteIdempotencyKeysResponse(long deletedCount) {}
 
-  record PositionRequest(@Nullable Options options) {}
+  record PositionRequest(@Nullable Options options) implements CheckedRequest {}
 
   record PositionResponse(long position, long logId) {}
 
@@ -185,7 +189,8 @@ interface Bodies {
   record TransactionIdResponse(
       String transactionId, long logId, @Nullable String idempotencyKeyId) {}
 
-  record OutcomeRequest(@Required String transactionId, @Nullable Options options) {}
+  record OutcomeRequest(@Required String transactionId, @Nullable Options options)
+      implements CheckedRequest {}
 
   record OutcomeResponse(boolean committed, @Nullable Long position) {}
 
@@ -200,10 +205,8 @@ interface Bodies {
   record ProgressEvent(long position, long logId, @Nullable Long logTimeMillis) {}
 
   record ReadFeedRequest(
-      @Required String feed,
-      @Nullable Long after,
-      @Nullable Long logId,
-      @Nullable Options options) {}
+      @Required String feed, @Nullable Long after, @Nullable Long logId, @Nullable Options options)
+      implements CheckedRequest {}
 
   record ReadFeedResponse(
       List<ChangeEvent> transactions,
@@ -216,7 +219,8 @@ interface Bodies {
       @Required String feed,
       @Required Long position,
       @Nullable Long logId,
-      @Nullable Options options) {}
+      @Nullable Options options)
+      implements CheckedRequest {}
 
   record AcknowledgeFeedResponse(long position) {}
 

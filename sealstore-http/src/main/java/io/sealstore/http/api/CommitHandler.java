@@ -91,7 +91,10 @@ final class CommitHandler {
       return release.thenApply(_ -> withoutDuplicate);
     }
     return release
-        .thenCompose(_ -> client.get().runTransaction(options, function))
+        .thenCompose(_ ->
+            Options.bindClient(client.get(), request.options()).runTransaction(options, function))
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedStage(convertFailure(request, failure)))
         .thenApply(result ->
             result.isDuplicate()
                 ? new RollbackResponse(
@@ -165,7 +168,7 @@ final class CommitHandler {
   }
 
   /** An earlier copy may have committed in the former log, and a restore may still bring it. */
-  private Throwable convertFailure(CommitRequest request, Throwable failure) {
+  private Throwable convertFailure(IdempotencyFields request, Throwable failure) {
     Long logId = request.options() == null ? null : request.options().logId();
     return request.idempotencyKey() != null && isOtherLog(logId, client.get())
         ? HttpFailure.ofForgottenOutcome("logId=" + logId + " is not that of the cluster")

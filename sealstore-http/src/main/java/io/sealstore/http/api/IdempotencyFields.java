@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields with which a request names its idempotency key. */
-interface IdempotencyFields {
+interface IdempotencyFields extends LogIdCheck.CheckedRequest {
+  @Override
   @Nullable String idempotencyKey();
 
   @Nullable Long idempotencyLifetimeMillis();

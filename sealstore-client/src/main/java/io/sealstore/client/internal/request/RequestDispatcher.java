@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
+import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.FeedReply;
@@ -250,8 +251,7 @@ public final class RequestDispatcher {
     } else {
       addRequest(request, recentNanos + Timing.POLL_INTERVAL_NANOS);
       ClientMessage message = request.createMessage(request.getRequestId());
-      if (message instanceof CommitRequest commit
-          && !commit.conditions().isEmpty()
+      if ((message instanceof CommitRequest || message instanceof CloseKeyRequest)
           && isInOtherLog(request)) {
         table.removeRequest(request);
         failInOtherLog(request, Reason.INVALID_REQUEST);
