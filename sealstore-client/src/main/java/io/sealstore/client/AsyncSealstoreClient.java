@@ -162,7 +162,8 @@ public interface AsyncSealstoreClient {
 
   /**
    * Reads a page that ends with the log entry of {@code through} or earlier, so that adjacent
-   * ranges can be read in parallel.
+   * ranges can be read in parallel. If {@code through} lies in the gap of a forced failover, which
+   * has no entry, the last page ends with that gap, and the next range must start there.
    */
   default CompletableFuture<ChangePage> readChanges(
       TransactionOptions options, Position after, Position through, Set<String> tables) {

@@ -103,7 +103,9 @@ public final class ChangeFeed {
     updateRangeOffsetCount(read, page);
     position = page.resumePosition();
     logId = page.logId();
-    if (!pendingReads.isEmpty() && position.compareTo(read.through()) < 0) {
+    if (position.compareTo(read.through()) > 0) {
+      pendingReads.clear(); // They start in the gap of a failover, which this page has crossed.
+    } else if (!pendingReads.isEmpty() && position.compareTo(read.through()) < 0) {
       pendingReads.addFirst(startRead(position, read.through()));
     }
     startReadsAhead(page.latestPosition());

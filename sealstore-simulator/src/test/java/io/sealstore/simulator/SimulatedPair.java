@@ -131,7 +131,7 @@ final class SimulatedPair implements AutoCloseable {
     }
   }
 
-  private void sendChange(SimulatedCluster standby, Step step) {
+  void sendChange(SimulatedCluster standby, Step step) {
     switch (step) {
       case RoleChanges.ChangeStandby(ReplicationChange change) ->
           sendToLayoutNodes(standby, change);
@@ -147,7 +147,7 @@ final class SimulatedPair implements AutoCloseable {
     }
   }
 
-  private static RemoteCluster describeNodes(SimulatedCluster cluster) {
+  static RemoteCluster describeNodes(SimulatedCluster cluster) {
     return RemoteCluster.of(
         cluster.getSpec().topology(),
         cluster.getLayout().logId(),

@@ -1,5 +1,6 @@
 package io.sealstore.log.sequencer;
 
+import static io.sealstore.log.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.sealstore.log.OnDemandTimer;
@@ -117,6 +118,10 @@ final class HoleFiller {
   }
 
   private void issueMarker(long offset, GrantedOffset granted, long nowNanos) {
+    checkInvariant(
+        layout.isPrimary(),
+        "a standby fills offset=%s, where its primary may have a commit",
+        offset);
     if (!granted.hasMarker()) {
       holeCount.increment();
       filter.handleHole(offset);

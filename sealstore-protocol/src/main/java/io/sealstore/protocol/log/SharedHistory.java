@@ -37,12 +37,15 @@ public record SharedHistory(long id, long termKey, List<LostRange> lostRanges) {
   /** Returns the number of offsets in {@code (fromOffset, toOffset]} outside the lost ranges. */
   public long countEntries(long fromOffset, long toOffset) {
     long entryCount = toOffset - fromOffset;
-    for (LostRange range : lostRanges) {
+    // A standby that had not copied an earlier gap starts its own below or inside that one.
+    long endOffset = toOffset + 1;
+    for (int index = lostRanges.size() - 1; index >= 0; index--) {
+      LostRange range = lostRanges.get(index);
       entryCount -=
           Math.max(
               0,
-              Math.min(toOffset + 1, range.endOffset)
-                  - Math.max(fromOffset + 1, range.startOffset));
+              Math.min(endOffset, range.endOffset) - Math.max(fromOffset + 1, range.startOffset));
+      endOffset = Math.min(endOffset, range.startOffset);
     }
     return entryCount;
   }

@@ -131,12 +131,7 @@ public final class StandbyGate {
               && selector.mode() == SnapshotSelector.Mode.EXACT
               && history.isLost(selector.position());
     }
-    return isLost
-        ? new Refusal(
-            request.requestId(),
-            reason,
-            "the request has a position that was lost in a forced failover")
-        : null;
+    return isLost ? new Refusal(request.requestId(), reason, Refusal.LOST_POSITION_DETAIL) : null;
   }
 
   private static @Nullable SnapshotSelector findSelector(ClientMessage request) {

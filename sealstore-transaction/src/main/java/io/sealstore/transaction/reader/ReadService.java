@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,7 @@ final class ReadService {
   private final FairScheduler<Waiter<ReadQuery>> validationScheduler;
 
   private final ColdReads coldReads;
+  private final LongPredicate isLostPosition;
   private final Counter scheduledCounter;
   private final Map<Reason, Counter> refusalCounters = new EnumMap<>(Reason.class);
   private final OnDemandTimer flushTimer;
@@ -80,7 +82,9 @@ final class ReadService {
       ReaderSettings settings,
       Shard shard,
       SnapshotRetention retention,
-      Supplier<PartitionSource> partitionSource) {
+      Supplier<PartitionSource> partitionSource,
+      LongPredicate isLostPosition) {
+    this.isLostPosition = isLostPosition;
     this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
@@ -368,6 +372,16 @@ final class ReadService {
       return false;
     }
     long callerPosition = getCallerPosition(request);
+    // The gateway may have admitted the request before the failover whose gap has ended its wait.
+    if (isLostPosition.test(callerPosition)
+        || isLostPosition.test(waiter.request.exactSnapshot())) {
+      refuseRequest(
+          waiter.peer,
+          request,
+          isLostPosition.test(callerPosition) ? Reason.INVALID_REQUEST : Reason.SNAPSHOT_TOO_OLD,
+          Refusal.LOST_POSITION_DETAIL);
+      return false;
+    }
     long omittedStart =
         callerPosition == 0
             ? 0
@@ -379,7 +393,7 @@ final class ReadService {
           Reason.INVALID_REQUEST,
           "minimumPosition="
               + callerPosition
-              + " is not in this cluster, which was restored from a backup through position="
+              + " is not in this cluster: a restore or a forced failover has omitted commits after position="
               + (omittedStart - 1));
       return false;
     }

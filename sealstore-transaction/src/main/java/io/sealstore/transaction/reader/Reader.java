@@ -75,7 +75,14 @@ public final class Reader {
     var retention = new SnapshotRetention(settings.snapshotRetentionNanos());
     this.lagMonitor = new LagMonitor(environment);
     this.purges = new PurgeScheduler(context, shard);
-    this.reads = new ReadService(environment, settings, shard, retention, this::getCheckpoints);
+    this.reads =
+        new ReadService(
+            environment,
+            settings,
+            shard,
+            retention,
+            this::getCheckpoints,
+            position -> context.layouts().getLayout().getReplication().history().isLost(position));
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
     this.auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));

@@ -149,7 +149,8 @@ final class VerdictService {
   private VerdictRange collectRange(VerdictHistory history, long fromOffset, long endOffset) {
     long gapEndOffset = releases.skipGap(fromOffset);
     if (gapEndOffset > fromOffset) {
-      return VerdictRange.ofGap(fromOffset, Math.min(endOffset, gapEndOffset));
+      // No feed can resume inside a gap, so this page may end beyond the requested offsets.
+      return VerdictRange.ofGap(fromOffset, gapEndOffset);
     }
     long limit = Math.min(endOffset, fromOffset + MAX_PAGE_OFFSETS);
     limit = Math.min(limit, releases.getEpochEndOffset(fromOffset));
