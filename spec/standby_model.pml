@@ -27,6 +27,7 @@
 hidden byte one_primary_per_history;
 hidden byte terms_order_primaries;
 hidden byte lost_history_is_deposed;
+hidden byte failed_command_has_no_effect;
 
 typedef Cluster {
   byte mode;
@@ -37,6 +38,7 @@ typedef Cluster {
   byte serials[OFFSET_COUNT]; /* from endOffset on: stored, but not released */
   byte request;
   byte requestEpoch;
+  bool hasRequestFailed; /* used only by the properties */
   /* The other cluster, as this one's mirror has last seen it. */
   byte seenMode;
   byte seenTerm;
@@ -121,7 +123,18 @@ inline release_offset(index) {
 
 inline submit_request(index, kind) {
   own.request = kind;
-  own.requestEpoch = own.epoch
+  own.requestEpoch = own.epoch;
+  own.hasRequestFailed = false
+}
+
+/* RoleCommand.settleFailure. Any copy of the request may have escaped its expiry and withdrawal. */
+inline report_failure(index) {
+#ifdef MUTANT_RULE_19_FAILURE_BEFORE_EPOCH_ENDS
+  own.request != NO_REQUEST ->
+#else
+  own.request != NO_REQUEST && own.requestEpoch != own.epoch ->
+#endif
+  own.hasRequestFailed = true
 }
 
 /* RoleChanges.planSwitchover */
@@ -163,6 +176,7 @@ inline apply_request(index) {
   :: own.requestEpoch != own.epoch -> skip
 #endif
   :: else ->
+     CHECK(failed_command_has_no_effect, !own.hasRequestFailed);
      if
      :: own.request == HANDOVER -> own.mode = STANDBY; own.term++
      :: own.request == PROMOTION -> own.mode = PRIMARY; own.term++
@@ -281,6 +295,9 @@ active proctype clusterPair() {
   ANY(2, request_handover)
   ANY(2, request_promotion)
   ANY(2, request_decline)
+#ifdef WITH_FAILED_COMMANDS
+  ANY(2, report_failure)
+#endif
 #ifdef WITH_FAILOVER
   ANY(2, request_failover)
   ANY(2, depose_cluster)

@@ -2,6 +2,7 @@ package io.sealstore.cli;
 
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.server.Build;
+import io.sealstore.tools.admin.IncompleteCommandException;
 import io.sealstore.tools.bulk.IncompleteImportException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -178,7 +179,9 @@ public final class SealstoreCommand implements IVersionProvider {
     }
     LoggerFactory.getLogger(SealstoreCommand.class).debug("The command failed", error);
     printError(describeFailure(error), isJson);
-    return error instanceof OutcomeUnknownException || error instanceof IncompleteImportException
+    return error instanceof OutcomeUnknownException
+            || error instanceof IncompleteImportException
+            || error instanceof IncompleteCommandException
         ? UNKNOWN_OUTCOME_EXIT_CODE
         : ExitCode.SOFTWARE;
   }

@@ -105,6 +105,12 @@ class StandbyTest {
       east.runSubcommand("put", "seat", "a", "--value=lost").assertSuccess();
       east.killNodes();
       west.startNodes();
+      west.killNode("storage-1");
+      CommandResult undecided =
+          runStandby(west, "promote", "--force", "--confirm-primary-stopped", "--timeout=8");
+      assertThat(undecided.exitCode()).as(undecided.errorOutput()).isEqualTo(3);
+      west.startNodes();
+      assertThat(west.fetchStatus().at("/replication/mode").asString()).isEqualTo("standby");
 
       runStandby(west, "promote", "--force", "--confirm-primary-stopped").assertSuccess();
 

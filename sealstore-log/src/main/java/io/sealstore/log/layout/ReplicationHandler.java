@@ -35,7 +35,7 @@ final class ReplicationHandler {
     // The sender repeats the request, and this server may be behind or ahead of it.
     if (request.change().epoch() == layout.epoch()
         && layout.clusterVersion() >= Replication.FIRST_VERSION) {
-      cluster.getAmendments().changeReplication(request.change());
+      cluster.getAmendments().changeReplication(layout, request.change());
     }
     sender.send(new AdminSuccess(request.requestId()));
   }

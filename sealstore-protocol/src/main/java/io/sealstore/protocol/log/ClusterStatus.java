@@ -188,6 +188,14 @@ public record ClusterStatus(
           : Optional.empty();
     }
 
+    /** Returns the problem of a request for {@code role} in an {@code epoch} that has not ended. */
+    public static Problem ofUndecidedRole(Replication role, long epoch) {
+      return new Problem(
+          "A request for mode=%s in term=%d is undecided until epoch=%d has ended."
+              .formatted(role.mode(), role.term(), epoch),
+          "Repair what prevents an epoch change, and then check the mode. After 'standby promote --force', keep the other cluster stopped until then.");
+    }
+
     public static Problem ofCutLinks(List<CutLink> links) {
       return new Problem(
           "Messages get no answer on links="

@@ -76,6 +76,11 @@ public record Replication(
     return mode == Mode.PRIMARY && !isPaired();
   }
 
+  /** Returns whether {@code other} differs at most in what no operator's command changes. */
+  public boolean hasSameRole(Replication other) {
+    return mode == other.mode && term == other.term && peer.equals(other.peer);
+  }
+
   /** Returns whether this standby may copy the log of the cluster that has {@code other}. */
   public boolean mayFollow(Replication other, long ownLogId) {
     return mode == Mode.STANDBY

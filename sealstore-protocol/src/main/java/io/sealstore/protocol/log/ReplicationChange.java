@@ -2,6 +2,7 @@ package io.sealstore.protocol.log;
 
 import io.sealstore.Limits;
 import io.sealstore.protocol.log.SharedHistory.LostRange;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Asks for {@code next} in the successor of {@code epoch}, and in no later layout. So a change
@@ -11,6 +12,9 @@ import io.sealstore.protocol.log.SharedHistory.LostRange;
  * @param minStartOffset the end of a gap before the next epoch, or 0
  */
 public record ReplicationChange(long epoch, Replication next, long minStartOffset) {
+  /** A layout server proposes a change only this long after its sender has last repeated it. */
+  public static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Replay stores a position in 60 bits. */
   private static final long MAX_OFFSET = 1L << 48;
 

@@ -19,6 +19,7 @@ import io.sealstore.protocol.message.AdminMessage.TermKeyRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.backup.ClusterDigests;
+import io.sealstore.transaction.standby.ChangeTracker;
 import io.sealstore.transport.AdminClient;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.security.Credentials;
@@ -39,6 +40,7 @@ final class PairedCluster implements AutoCloseable {
 
   private final RemoteCluster nodes;
   private final AdminClient client;
+  private final ChangeTracker tracker = new ChangeTracker();
 
   /** Without a log id in {@code nodes}, it reaches any log. */
   PairedCluster(RemoteCluster nodes, @Nullable Credentials credentials) {
@@ -69,6 +71,10 @@ final class PairedCluster implements AutoCloseable {
         config.toClusterAddresses().credentials());
   }
 
+  ChangeTracker getTracker() {
+    return tracker;
+  }
+
   RemoteCluster getNodes() {
     return nodes;
   }
@@ -84,7 +90,11 @@ final class PairedCluster implements AutoCloseable {
             ClusterStatus.selectNewest(
                 replies.stream()
                     .map(StatusReply::status)
-                    .filter(status -> status.layout().logId() == nodes.logId())));
+                    .filter(status -> status.layout().logId() == nodes.logId())))
+        .thenApply(status -> {
+          status.map(ClusterStatus::layout).ifPresent(tracker::recordLayout);
+          return status;
+        });
   }
 
   ClusterStatus fetchStatus() throws IOException {

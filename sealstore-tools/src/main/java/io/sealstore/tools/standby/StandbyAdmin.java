@@ -7,10 +7,8 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.MirrorHealth;
 import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
-import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.tools.admin.ClusterAdmin;
-import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.backup.StartOffsets;
 import io.sealstore.transaction.standby.RoleChanges;
 import io.sealstore.transaction.standby.RoleChanges.Step;
@@ -20,9 +18,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out the steps of {@link RoleChanges}. Each command can be interrupted and repeated. */
+/** Carries out one command with the steps of {@link RoleChanges}. */
 public final class StandbyAdmin implements AutoCloseable {
   /**
    * What a forced failover may have lost.
@@ -44,10 +43,6 @@ public final class StandbyAdmin implements AutoCloseable {
    * @param alreadyPrimary whether it was the primary before this command
    */
   public record Promotion(long term, boolean alreadyPrimary, @Nullable Loss loss) {}
-
-  private interface Planner {
-    Step planStep() throws IOException, InterruptedException;
-  }
 
   private final ClientConfig config;
   private final Duration timeout;
@@ -85,6 +80,7 @@ public final class StandbyAdmin implements AutoCloseable {
   public Promotion switchOver() throws IOException, InterruptedException {
     ClusterStatus before = standby.fetchStatus();
     try (var primary = connectPeer()) {
+      var isVerified = new AtomicBoolean();
       long firstTerm = before.layout().getReplication().term();
       runSteps(
           primary,
@@ -94,14 +90,17 @@ public final class StandbyAdmin implements AutoCloseable {
             if (!status.layout().isPrimary()
                 && status.layout().getReplication().term() > firstTerm) {
               return new RoleChanges.Refuse(
-                  "the standby could not copy the end of the log in time, and has handed back; see its status");
+                  "the standby could not copy the end of the log in time and has handed back, or another command has switched back; see its status");
             }
             Step step =
                 RoleChanges.planSwitchover(
                     status, status.layout().isPrimary() ? Optional.empty() : primaryStatus.join());
-            return step instanceof RoleChanges.ChangePrimary
-                ? compareDigests(primary, status.watermark() - 1).orElse(step)
-                : step;
+            if (step instanceof RoleChanges.ChangePrimary && !isVerified.get()) {
+              Optional<Step> obstacle = compareDigests(primary, status.watermark() - 1);
+              isVerified.set(obstacle.isEmpty());
+              return obstacle.orElse(step);
+            }
+            return step;
           });
     }
     return describePromotion(before);
@@ -111,17 +110,17 @@ public final class StandbyAdmin implements AutoCloseable {
   public Promotion failOver() throws IOException, InterruptedException {
     try (var primary = connectPeer();
         var admin = new ClusterAdmin(config)) {
-      var primaryStatus = primary.requestStatus();
       ClusterStatus before = standby.fetchStatus();
       Instant now = Instant.ofEpochMilli(admin.fetchTimeMillis());
       long historyId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
       runSteps(
           primary,
           () -> {
+            var primaryStatus = primary.requestStatus();
             ClusterStatus status = standby.fetchStatus();
             return RoleChanges.planFailover(
                 status,
-                primaryStatus.join(),
+                status.layout().isPrimary() ? Optional.empty() : primaryStatus.join(),
                 historyId,
                 StartOffsets.chooseStartOffset(now, now, status.watermark()));
           });
@@ -134,26 +133,9 @@ public final class StandbyAdmin implements AutoCloseable {
     standby.close();
   }
 
-  private void runSteps(PairedCluster primary, Planner planner)
+  private void runSteps(PairedCluster primary, RoleCommand.Planner planner)
       throws IOException, InterruptedException {
-    Polling.waitUntil(
-        timeout,
-        () ->
-            switch (planner.planStep()) {
-              case RoleChanges.Finish _ -> Optional.empty();
-              case RoleChanges.Refuse refusal -> throw new IOException(refusal.reason());
-              case RoleChanges.Wait wait -> Optional.of(wait.reason());
-
-              case RoleChanges.ChangePrimary step -> sendChange(primary, step.change());
-              case RoleChanges.ChangeStandby step -> sendChange(standby, step.change());
-            });
-  }
-
-  private static Optional<String> sendChange(PairedCluster cluster, ReplicationChange change) {
-    cluster.sendChange(change);
-    return Optional.of(
-        "clusterId=%s has not ended epoch=%d; see its status"
-            .formatted(cluster.getNodes().clusterId(), change.epoch()));
+    new RoleCommand(standby, primary, timeout, planner).runSteps();
   }
 
   private PairedCluster connectPeer() throws IOException {
@@ -172,26 +154,13 @@ public final class StandbyAdmin implements AutoCloseable {
     }
   }
 
-  /** Readers keep no digests for an offset before their checkpoint, or in a gap. */
   private Optional<Step> compareDigests(PairedCluster primary, long offset) {
     if (offset < Layout.FIRST_OFFSET) {
       return Optional.empty();
     }
     var primaryDigests = primary.requestDigests(offset);
-    return standby
-        .requestDigests(offset)
-        .join()
-        .flatMap(own ->
-            primaryDigests
-                .join()
-                .filter(other -> !other.equals(own))
-                .map(other ->
-                    new RoleChanges.Refuse(
-                        "the standby has "
-                            + own
-                            + ", but the primary has "
-                            + other
-                            + "; nothing was changed")));
+    return RoleChanges.compareDigests(
+        offset, standby.requestDigests(offset).join(), primaryDigests.join());
   }
 
   private Promotion describePromotion(ClusterStatus before) throws IOException {

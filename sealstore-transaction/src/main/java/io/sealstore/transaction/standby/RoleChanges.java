@@ -19,9 +19,14 @@ import java.util.stream.Stream;
 
 /**
  * The next step of each command that changes the roles of a pair, as a function of the two
- * statuses. So a command keeps no state, and can be interrupted and repeated.
+ * statuses. So a command can be interrupted and repeated. A {@link ChangeTracker} checks each
+ * change.
  */
 public final class RoleChanges {
+  /** That state is not in the log, so a standby would serve the empty database. */
+  private static final String AWAITED_RESTORE_DETAIL =
+      "the primary was bootstrapped for a restore; run 'sealstore restore' first";
+
   /** What a command does next. */
   public sealed interface Step {}
 
@@ -31,8 +36,20 @@ public final class RoleChanges {
   /** The command fails. */
   public record Refuse(String reason) implements Step {}
 
-  /** The command fetches the statuses again. */
-  public record Wait(String reason) implements Step {}
+  /**
+   * The command fetches the statuses again.
+   *
+   * @param isUnderWay whether the change completes without the command, which cannot report failure
+   */
+  public record Wait(String reason, boolean isUnderWay) implements Step {
+    public Wait(String reason) {
+      this(reason, /* isUnderWay= */ false);
+    }
+
+    static Wait ofChangeUnderWay(String reason) {
+      return new Wait(reason, /* isUnderWay= */ true);
+    }
+  }
 
   /** The command sends {@code change} to the layout servers of the primary. */
   public record ChangePrimary(ReplicationChange change) implements Step {}
@@ -68,7 +85,7 @@ public final class RoleChanges {
     }
     if (own.isPaired()) {
       return own.peer().equals(primaryNodes)
-          ? findDeficit(standby).<Step>map(Wait::new).orElseGet(Finish::new)
+          ? findDeficit(standby).<Step>map(Wait::ofChangeUnderWay).orElseGet(Finish::new)
           : new ChangeStandby(ReplicationChange.of(standby.layout(), own.withPeer(primaryNodes)));
     }
     if (termKey == LogHistory.NO_KEY) {
@@ -104,7 +121,7 @@ public final class RoleChanges {
     Layout primary = primaryStatus.get().layout();
     Replication other = primary.getReplication();
     if (own.isSuccessorOf(other, layout.logId())) {
-      return new Wait(
+      return Wait.ofChangeUnderWay(
           "the primary has handed over, and the standby promotes itself once it has copied the log"
               + findDeficit(standby).map(deficit -> "; " + deficit).orElse(""));
     }
@@ -120,6 +137,9 @@ public final class RoleChanges {
     if (other.peer().logId() != layout.logId()) {
       return refuseReplacedStandby(other);
     }
+    if (primary.history().awaitsRestore()) {
+      return new Refuse(AWAITED_RESTORE_DETAIL);
+    }
     if (primaryStatus.get().trimOffset() < own.skipOffset()) {
       return new Wait(
           "the primary keeps its log from offset=%d on, for a feed, a backup or a recent checkpoint, but the standby's starts at offset=%d"
@@ -131,6 +151,23 @@ public final class RoleChanges {
     return findDeficit(standby)
         .<Step>map(Wait::new)
         .orElseGet(() -> new ChangePrimary(ReplicationChange.of(primary, other.toNextTerm())));
+  }
+
+  /** Returns the step that replaces a handover, unless both clusters have the same digests. */
+  public static <D> Optional<Step> compareDigests(
+      long offset, Optional<D> standbyDigests, Optional<D> primaryDigests) {
+    if (standbyDigests.isEmpty() || primaryDigests.isEmpty()) {
+      return Optional.of(
+          new Wait(
+              "the data cannot be compared: a shard of the %s has no reader with digests for offset=%d"
+                  .formatted(standbyDigests.isEmpty() ? "standby" : "primary", offset)));
+    }
+    return standbyDigests.equals(primaryDigests)
+        ? Optional.empty()
+        : Optional.of(
+            new Refuse(
+                "the standby has %s, but the primary has %s; nothing was changed"
+                    .formatted(standbyDigests.get(), primaryDigests.get())));
   }
 
   /**
@@ -185,7 +222,8 @@ public final class RoleChanges {
     }
     return status.isAvailable()
         ? new Finish()
-        : new Wait("the cluster is the primary, but not available: " + status.problems());
+        : Wait.ofChangeUnderWay(
+            "the cluster is the primary, but not available: " + status.problems());
   }
 
   private static Optional<String> findStartRefusal(Layout layout, Layout primary) {
@@ -201,6 +239,9 @@ public final class RoleChanges {
     }
     if (!primary.isPrimary()) {
       return Optional.of("the cluster of --primary has mode=" + primary.getReplication().mode());
+    }
+    if (primary.history().awaitsRestore()) {
+      return Optional.of(AWAITED_RESTORE_DETAIL);
     }
     if (own.isPaired()
         && !(own.peer().logId() == primary.logId()

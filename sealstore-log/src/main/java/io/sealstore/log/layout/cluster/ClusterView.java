@@ -59,7 +59,9 @@ public final class ClusterView {
   private IntSupplier unconfirmedServerCount = () -> 0;
 
   public ClusterView(NodeContext context) {
-    this.amendments = new LayoutAmendments(context.environment().getVersions().highest());
+    this.amendments =
+        new LayoutAmendments(
+            context.environment().getVersions().highest(), context.environment()::getNanoTime);
     topologies = context.topologies();
     layouts = context.layouts();
     topologies.addListener(this::indexTopology);

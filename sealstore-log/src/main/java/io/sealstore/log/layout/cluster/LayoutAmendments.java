@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +18,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LayoutAmendments {
   private final int bootstrapVersion;
+  private final LongSupplier nanoClock;
   private int minVersion;
   private long minStartOffset;
   private BootstrapRequest bootstrap = new BootstrapRequest(0);
   private Witness reportedWitness = Witness.NONE;
   private Witness acceptedWitness = Witness.NONE;
   private @Nullable ReplicationChange replicationChange;
+  private long replicationChangeNanos;
+  private @Nullable ReplicationChange roleChange;
   private SignedTerm laterTerm = SignedTerm.NONE;
 
-  LayoutAmendments(int bootstrapVersion) {
+  LayoutAmendments(int bootstrapVersion, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.bootstrapVersion = bootstrapVersion;
   }
 
@@ -56,8 +61,23 @@ public final class LayoutAmendments {
     acceptedWitness = lostWitness;
   }
 
-  public void changeReplication(ReplicationChange change) {
+  /**
+   * Ends the epoch of {@code layout}. Once {@code change} has expired, it ends without that change,
+   * which voids every other copy of the request too.
+   */
+  public void changeReplication(Layout layout, ReplicationChange change) {
     replicationChange = change;
+    replicationChangeNanos = nanoClock.getAsLong();
+    if (!change.next().hasSameRole(layout.getReplication())) {
+      roleChange = change;
+    }
+  }
+
+  /** Returns a role that was requested in {@code layout}. Any server may have proposed it. */
+  public Optional<Replication> findRequestedRole(Layout layout) {
+    return Optional.ofNullable(roleChange)
+        .filter(change -> change.epoch() == layout.epoch())
+        .map(ReplicationChange::next);
   }
 
   public void reportTerm(Layout layout, SignedTerm term) {
@@ -117,7 +137,12 @@ public final class LayoutAmendments {
   }
 
   private Layout amendReplication(Layout proposal, RandomGenerator secretRandom) {
-    Layout amended = replicationChange == null ? proposal : replicationChange.amendLayout(proposal);
+    boolean hasExpired =
+        nanoClock.getAsLong() - replicationChangeNanos >= ReplicationChange.LIFETIME_NANOS;
+    Layout amended =
+        replicationChange == null || hasExpired
+            ? proposal
+            : replicationChange.amendLayout(proposal);
     Replication next = amended.getReplication();
     if (proposal.getReplication().isSupersededBy(laterTerm)) {
       return proposal.withHistory(

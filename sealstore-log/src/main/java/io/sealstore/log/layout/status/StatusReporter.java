@@ -98,6 +98,10 @@ public final class StatusReporter {
       addStripeCountMismatch(planner, problems);
       addFullReaders(problems);
       leases.findAbsentStandby().ifPresent(problems::add);
+      cluster
+          .getAmendments()
+          .findRequestedRole(layout)
+          .ifPresent(role -> problems.add(Problem.ofUndecidedRole(role, layout.epoch())));
     } else {
       problems.add(
           new Problem(
