@@ -191,7 +191,7 @@ public record ClusterStatus(
     /** Returns the problem of a request for {@code role} in an {@code epoch} that has not ended. */
     public static Problem ofUndecidedRole(Replication role, long epoch) {
       return new Problem(
-          "A request for mode=%s in term=%d is undecided until epoch=%d has ended."
+          "A request for mode=%s in term=%s is undecided until epoch=%s has ended."
               .formatted(role.mode(), role.term(), epoch),
           "Repair what prevents an epoch change, and then check the mode. After 'standby promote --force', keep the other cluster stopped until then.");
     }
