@@ -8,6 +8,7 @@
 
 **Fix.** An estimate has a fixed number of nanoseconds within its millisecond, and only that exact `Instant` stands for the time to live (`ExpiryEstimates`). Object identity was rejected, because Java does not define it for `Instant`.
 
-**What remains.** Such a function still hits the estimate once in a million runs, if its clock has a resolution of 1 ns. A rounded estimate is now an absolute time.
+**Again.** Such a function still hit the estimate once in a million runs, which another tester showed on real processes. An estimate now stands for the time to live only in a put of
+the key whose read returned it, where an equal `Instant` is the documented way to keep it. For another key, or rounded, it is an absolute time.
 
-**Test.** `OwnWritesTest.keepsCallersExpiryTimeInMillisecondOfEstimate`.
+**Tests.** `OwnWritesTest.keepsCallersExpiryTimeInMillisecondOfEstimate` and `keepsCallersExpiryTimeThatEqualsEstimateOfAnotherKey`.

@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.transaction.Mutation;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,8 +14,10 @@ final class ExpiryEstimates {
   /** Tells an estimate from a time that the caller computes in the same millisecond. */
   private static final long MARKER_NANOS = 271_829;
 
+  private record Estimate(Key key, Instant expiryTime) {}
+
   private final long baseMillis;
-  private final Map<Instant, Duration> timesToLiveByEstimate = new HashMap<>();
+  private final Map<Estimate, Duration> timesToLiveByEstimate = new HashMap<>();
 
   ExpiryEstimates(long baseMillis) {
     this.baseMillis = baseMillis;
@@ -28,15 +31,16 @@ final class ExpiryEstimates {
   }
 
   /** Returns the negated estimate, because stored expiry times are positive. */
-  long addEstimate(long timeToLiveMillis) {
+  long addEstimate(Key key, long timeToLiveMillis) {
     long expiryMillis = -(baseMillis + timeToLiveMillis);
     timesToLiveByEstimate.put(
-        toExpiryTime(expiryMillis).orElseThrow(), Duration.ofMillis(timeToLiveMillis));
+        new Estimate(key, toExpiryTime(expiryMillis).orElseThrow()),
+        Duration.ofMillis(timeToLiveMillis));
     return expiryMillis;
   }
 
-  /** Returns null unless {@code expiryTime} is one of these estimates. */
-  @Nullable Duration findTimeToLive(Instant expiryTime) {
-    return timesToLiveByEstimate.get(expiryTime);
+  /** Returns null unless {@code expiryTime} is an estimate that a read of {@code key} returned. */
+  @Nullable Duration findTimeToLive(Key key, Instant expiryTime) {
+    return timesToLiveByEstimate.get(new Estimate(key, expiryTime));
   }
 }

@@ -197,8 +197,8 @@ final class WriteBuffer implements WriteOperations {
 
   /**
    * Returns the expiry time that a read of {@code write} reports. A time to live starts only at the
-   * commit, so the result is then an estimate, and a put with it gets that time to live again.
-   * {@link ExpiryEstimates#toExpiryTime} converts it.
+   * commit, so the result is then an estimate, and a put of its key with it gets that time to live
+   * again. {@link ExpiryEstimates#toExpiryTime} converts it.
    */
   synchronized long getExpiryMillis(Mutation write, Environment environment) {
     if (write.kind() != Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
@@ -207,11 +207,11 @@ final class WriteBuffer implements WriteOperations {
     if (estimates == null) {
       estimates = new ExpiryEstimates(environment.getWallClockMillis());
     }
-    return estimates.addEstimate(write.millis());
+    return estimates.addEstimate(write.key(), write.millis());
   }
 
   synchronized Mutation createExpiringPut(Key key, byte[] value, Instant expiryTime) {
-    Duration timeToLive = estimates == null ? null : estimates.findTimeToLive(expiryTime);
+    Duration timeToLive = estimates == null ? null : estimates.findTimeToLive(key, expiryTime);
     return timeToLive == null
         ? Mutation.ofPut(key, value.clone(), expiryTime)
         : Mutation.ofPut(key, value.clone(), timeToLive);

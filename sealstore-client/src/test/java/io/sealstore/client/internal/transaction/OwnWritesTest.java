@@ -46,6 +46,24 @@ class OwnWritesTest {
   }
 
   @Test
+  void keepsCallersExpiryTimeThatEqualsEstimateOfAnotherKey() {
+    AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
+    tx.put(HOLD, new byte[1], Duration.ofSeconds(7));
+    Instant estimate = getValue(tx.getRecord(HOLD)).orElseThrow().expiryTime().orElseThrow();
+    var page = tx.scan(ScanQuery.ofPartition(HOLD));
+    long requestId = cluster.receiveRequest(ScanRequest.class).requestId();
+    cluster.sendReply(new ScanReply(requestId, SNAPSHOT, List.of(), false, new byte[0]));
+    assertThat(page).isCompleted();
+
+    tx.put(Key.of("offer", "1"), new byte[1], estimate);
+    var unused = tx.commit();
+
+    Mutation mutation = cluster.acceptCommit().transaction().mutations().get(1);
+    assertThat(mutation.kind()).isEqualTo(Mutation.Kind.PUT_WITH_EXPIRY_TIME);
+    assertThat(mutation.millis() - estimate.toEpochMilli()).isBetween(0L, 1L);
+  }
+
+  @Test
   void keepsCallersExpiryTimeInMillisecondOfEstimate() {
     AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
     tx.put(HOLD, new byte[1], Duration.ofSeconds(7));
