@@ -49,7 +49,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Records expire late, because clocks disagree. 'sealstore status' lists them; correct the wrong ones."
+          summary: "Records can expire late, because clocks disagree. 'sealstore status' lists them; correct the wrong ones."
       - alert: SealstoreLogTimeAhead
         expr: max by (job) (sealstore_cluster_log_time_lead_seconds) >= 3
         for: 2m

@@ -349,10 +349,16 @@ public final class SimulatedCluster implements AutoCloseable {
     fileOracle.observeSend(sent);
     if (sent.message() instanceof Confirm confirm) {
       long errorMillis = network.getHost(sent.senderId()).getWallClockError().toMillis();
+      var requester = network.getHost(sent.receiverId()).findProcess();
       oracles
           .verdicts()
           .getClockOracle()
-          .observeReading(sent.receiverId(), confirm.requestId(), sent.senderId(), errorMillis);
+          .observeReading(
+              sent.receiverId(),
+              confirm.requestId(),
+              sent.senderId(),
+              errorMillis,
+              requester != null && requester.hasCorrectMonotonicClock());
     }
   }
 

@@ -5,6 +5,9 @@ public final class ClockReadings {
   /** Readings that are further apart do not count as the same time. */
   public static final long MAX_SPREAD_MILLIS = 100;
 
+  /** The difference of two synchronized clocks that are read at one instant. */
+  static final long MAX_SKEW_MILLIS = 10;
+
   private final int tolerance;
 
   /** In ascending order. */
@@ -53,23 +56,32 @@ public final class ClockReadings {
     return readingsMillis[tolerance];
   }
 
-  boolean hasAgreement() {
-    return hasQuorum() && getUpperMillis() - getPassedMillis() <= MAX_SPREAD_MILLIS;
+  /** Returns whether taking the readings within {@code durationMillis} explains their bounds. */
+  boolean hasAgreement(long durationMillis) {
+    return hasQuorum()
+        && getUpperMillis() - getPassedMillis() <= computeMaxSpreadMillis(durationMillis);
   }
 
-  /** Returns the f+1 replicas whose readings are closest to each other. */
-  int findClosestQuorumMask() {
+  /** Returns the f+1 replicas whose readings are closest to each other, or 0 if those disagree. */
+  int findClosestQuorumMask(long durationMillis) {
     int bestStart = 0;
     for (int start = 1; start + tolerance < readingCount; start++) {
       if (getSpreadMillis(start) < getSpreadMillis(bestStart)) {
         bestStart = start;
       }
     }
+    if (getSpreadMillis(bestStart) > computeMaxSpreadMillis(durationMillis)) {
+      return 0;
+    }
     int mask = 0;
     for (int index = bestStart; index <= bestStart + tolerance; index++) {
       mask |= 1 << replicaIndexes[index];
     }
     return mask;
+  }
+
+  private static long computeMaxSpreadMillis(long durationMillis) {
+    return Math.min(MAX_SPREAD_MILLIS, durationMillis + MAX_SKEW_MILLIS);
   }
 
   private long getSpreadMillis(int start) {

@@ -1,6 +1,7 @@
 package io.sealstore.log.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.log.AdaptiveTimeout;
@@ -8,6 +9,7 @@ import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.Pacer;
+import io.sealstore.log.client.ReadingWindow.LocalTime;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -103,6 +105,7 @@ public final class ReadBarrier {
   private static final class Round {
     final long requestId;
     final long startNanos;
+    final LocalTime startTime;
 
     /** An offset that was released before any clock of this round was read. */
     final long startOffset;
@@ -111,6 +114,7 @@ public final class ReadBarrier {
     final CallerBatch callers;
     final ClockReadings clocks;
 
+    LocalTime lastReadingTime;
     long resendNanos;
     int askedReplicaMask;
     long watermark;
@@ -122,6 +126,7 @@ public final class ReadBarrier {
     Round(
         long requestId,
         long startNanos,
+        LocalTime startTime,
         long startOffset,
         int stripeIndex,
         CallerBatch callers,
@@ -130,16 +135,26 @@ public final class ReadBarrier {
       this.stripeIndex = stripeIndex;
       this.requestId = requestId;
       this.startNanos = startNanos;
+      this.startTime = startTime;
+      this.lastReadingTime = startTime;
       this.startOffset = startOffset;
       this.callers = callers;
+    }
+
+    long getReadingDurationMillis() {
+      return lastReadingTime.computeMillisSince(startTime);
+    }
+
+    boolean hasAgreement() {
+      return clocks.hasAgreement(getReadingDurationMillis());
     }
   }
 
   private final NodeContext context;
   private final Environment environment;
-  private final int gatewayIndex;
   private final StripeProbe probe;
   private final ReferenceClocks referenceClocks;
+  private final ReadingWindow readingWindow = new ReadingWindow();
   private final BatchSlots slots;
   private final Pacer pacer;
   private final OnDemandTimer resendTimer;
@@ -162,7 +177,13 @@ public final class ReadBarrier {
   /** The replicas that confirmed the last round first, with clocks that agreed. */
   private int preferredReplicaMask = ALL_REPLICAS;
 
-  /** The replicas whose clocks a round has awaited in vain, and that have not answered since. */
+  /** Advances past a stripe whose reachable clocks disagree. */
+  private long preferredStripeIndex;
+
+  /**
+   * The replicas whose clocks a round has awaited in vain, and that have not answered since. Every
+   * round asks them, and none awaits them.
+   */
   private final Set<Member> silentReplicas = new HashSet<>();
 
   private BarrierTime time = BarrierTime.NONE;
@@ -173,7 +194,7 @@ public final class ReadBarrier {
   public ReadBarrier(NodeContext context, long roundIntervalNanos, BatchSlots slots) {
     this.context = context;
     this.environment = context.environment();
-    this.gatewayIndex = context.findGatewayIndex();
+    this.preferredStripeIndex = context.findGatewayIndex();
     this.probe = new StripeProbe(context);
     this.referenceClocks = new ReferenceClocks(context, this::finishRounds);
     this.slots = slots;
@@ -207,6 +228,23 @@ public final class ReadBarrier {
   /** Returns the time of the latest finished round, which in a callback is the caller's round. */
   public BarrierTime getTime() {
     return time;
+  }
+
+  /**
+   * Returns the upper bound of {@link #getTime}, extended to now. The limit bounds the effect of a
+   * jump of the monotonic clock.
+   */
+  public long computeUpperMillis() {
+    return Math.clamp(
+        readingWindow.computeUpperMillis(NANOSECONDS.toMillis(environment.getNanoTime())),
+        time.upperMillis(),
+        time.upperMillis() + NANOSECONDS.toMillis(Timing.SETTLING_TIME_NANOS));
+  }
+
+  /** Returns whether a round has finished within the last {@code ageNanos}. */
+  public boolean hasRoundWithin(long ageNanos) {
+    return !time.equals(BarrierTime.NONE)
+        && environment.getEventNanoTime() - finishNanos < ageNanos;
   }
 
   /** Returns how long the oldest round has been running, or 0. */
@@ -255,6 +293,7 @@ public final class ReadBarrier {
           new Round(
               environment.createRequestId(),
               environment.getNanoTime(),
+              LocalTime.readClocks(environment),
               releasedOffset,
               stripeIndex,
               nextCallers,
@@ -264,7 +303,7 @@ public final class ReadBarrier {
       rounds.addLast(round);
       roundCount.increment();
 
-      sendRequests(round, preferredReplicaMask);
+      sendRequests(round, preferredReplicaMask | computeSilentReplicaMask(round));
       resendTimer.arm(HEDGE_DELAY_NANOS);
       round.callers.reportKeysSent();
     }
@@ -272,14 +311,24 @@ public final class ReadBarrier {
 
   /** Any stripe will do, if it stays the same within a round. */
   private int selectStripeIndex() {
-    int stripeIndex = probe.findStripeIndex(gatewayIndex);
+    int stripeIndex = probe.findStripeIndex(preferredStripeIndex);
     return stripeIndex != StripeProbe.NO_STRIPE
         ? stripeIndex
-        : Layout.getStripeIndex(gatewayIndex, context.layouts().getLayout().stripes().size());
+        : Layout.getStripeIndex(
+            preferredStripeIndex, context.layouts().getLayout().stripes().size());
   }
 
   private Group getStripe(Round round) {
     return context.layouts().getLayout().stripes().get(round.stripeIndex);
+  }
+
+  private int computeSilentReplicaMask(Round round) {
+    int mask = 0;
+    for (Member replica : silentReplicas) {
+      int index = getStripe(round).getIndex(replica);
+      mask |= index < 0 ? 0 : 1 << index;
+    }
+    return mask;
   }
 
   private void sendRequests(Round round, int replicaMask) {
@@ -343,7 +392,7 @@ public final class ReadBarrier {
       var _ = probe.tryStartProbe(nowNanos - Timing.RETRY_INTERVAL_NANOS);
       return false;
     }
-    if (probe.findStripeIndex(gatewayIndex) == StripeProbe.NO_STRIPE) {
+    if (probe.findStripeIndex(preferredStripeIndex) == StripeProbe.NO_STRIPE) {
       return false;
     }
     stripeChangeCount.increment();
@@ -385,9 +434,10 @@ public final class ReadBarrier {
       silentReplicas.remove(reply.replica());
     }
     Round round = findRound(reply.requestId());
-    if (round != null && !round.clocks.hasAgreement()) {
+    if (round != null && !round.hasAgreement()) {
       int replicaIndex = getStripe(round).getIndex(reply.replica());
-      if (replicaIndex >= 0) {
+      if (replicaIndex >= 0 && (round.clocks.getReplicaMask() & 1 << replicaIndex) == 0) {
+        round.lastReadingTime = LocalTime.readClocks(environment);
         round.clocks.addReading(replicaIndex, reply.wallClockMillis());
         if (hasSingleReplica()) {
           referenceClocks.checkReading(reply.replica().nodeId(), reply.wallClockMillis());
@@ -411,8 +461,7 @@ public final class ReadBarrier {
   private boolean isAwaitingClocks(Round round) {
     return !round.hasClockTimedOut
         && (referenceClocks.isAwaitingReplies()
-            || !(round.clocks.hasAgreement()
-                || silentReplicas.containsAll(listMissingReplicas(round))));
+            || !(round.hasAgreement() || silentReplicas.containsAll(listMissingReplicas(round))));
   }
 
   private List<Member> listMissingReplicas(Round round) {
@@ -444,15 +493,22 @@ public final class ReadBarrier {
     List.copyOf(rounds).forEach(this::finishIfConfirmed);
   }
 
-  private BarrierTime computeTime(Round round) {
-    long passedMillis = round.clocks.getPassedMillis();
-    long medianMillis =
-        hasSingleReplica() ? referenceClocks.computeMedianMillis(passedMillis) : passedMillis;
+  /** Returns null if the readings of {@code round} must not be used. */
+  private @Nullable BarrierTime computeTime(Round round) {
     // A reading is rounded down, so the time may be up to 1 ms later.
-    return new BarrierTime(
-        round.startOffset,
-        Math.min(passedMillis, medianMillis),
-        Math.max(round.clocks.getUpperMillis(), medianMillis) + 1);
+    var bounds =
+        new BarrierTime(
+            round.startOffset, round.clocks.getPassedMillis(), round.clocks.getUpperMillis() + 1);
+    BarrierTime checked = readingWindow.checkTime(bounds, round.startTime, round.lastReadingTime);
+    return checked != null && hasSingleReplica() ? referenceClocks.widenBounds(checked) : checked;
+  }
+
+  private void selectNextReplicas(Round round) {
+    int quorumMask = round.clocks.findClosestQuorumMask(round.getReadingDurationMillis());
+    preferredReplicaMask = quorumMask == 0 ? ALL_REPLICAS : quorumMask;
+    if (!round.clocks.hasAgreement(ClockReadings.MAX_SPREAD_MILLIS)) {
+      preferredStripeIndex = round.stripeIndex + 1L;
+    }
   }
 
   private void finishIfConfirmed(Round round) {
@@ -460,12 +516,16 @@ public final class ReadBarrier {
         && isConfirmed(round)
         && !isAwaitingClocks(round)
         && rounds.contains(round)) {
-      time = computeTime(round);
+      BarrierTime roundTime = computeTime(round);
+      if (roundTime == null) {
+        abandonRounds();
+        return;
+      }
+      time = roundTime;
       releasedOffset = round.watermark - 1;
       context.health().barrierOffset = releasedOffset;
       finishNanos = environment.getEventNanoTime();
-      preferredReplicaMask =
-          round.clocks.hasAgreement() ? round.clocks.findClosestQuorumMask() : ALL_REPLICAS;
+      selectNextReplicas(round);
       // A new caller's round can reach the other stripe before the timer restarts the stalled one.
       int oldestStripeIndex = rounds.getFirst().stripeIndex;
       if (oldestStripeIndex != round.stripeIndex && !probe.reachesStripe(oldestStripeIndex)) {

@@ -24,9 +24,14 @@ public final class ReferenceClocks {
   private static final long POLL_INTERVAL_MILLIS = 1000;
   private static final long MAX_AGE_MILLIS = 10_000;
 
-  private record Reading(long wallClockMillis, long localMillis) {
-    long extendTo(long nowLocalMillis) {
-      return wallClockMillis + nowLocalMillis - localMillis;
+  /** The clock was read between the local times {@code sendMillis} and {@code receiveMillis}. */
+  private record Reading(long wallClockMillis, long sendMillis, long receiveMillis) {
+    long computeMinMillis(long localMillis) {
+      return wallClockMillis + localMillis - receiveMillis;
+    }
+
+    long computeMaxMillis(long localMillis) {
+      return wallClockMillis + localMillis - sendMillis;
     }
   }
 
@@ -35,8 +40,10 @@ public final class ReferenceClocks {
   private final Map<Long, String> nodeIdsByRequestId = new HashMap<>();
   private final Map<String, Reading> readingsByNodeId = new HashMap<>();
 
-  /** The replica's reading at the start of the last poll. */
-  private Reading replicaReading = new Reading(0, 0);
+  /** The local time and the replica's reading at the start of the last poll. */
+  private long pollMillis;
+
+  private long pollReplicaMillis;
 
   /** The replies that must arrive before the replica's clock counts as checked. */
   private int awaitedReplyCount;
@@ -49,7 +56,8 @@ public final class ReferenceClocks {
         (_, reply) -> {
           String nodeId = nodeIdsByRequestId.remove(reply.requestId());
           if (nodeId != null) {
-            readingsByNodeId.put(nodeId, new Reading(reply.wallClockMillis(), getLocalMillis()));
+            readingsByNodeId.put(
+                nodeId, new Reading(reply.wallClockMillis(), pollMillis, getLocalMillis()));
             awaitedReplyCount--;
             onReply.run();
           }
@@ -59,17 +67,17 @@ public final class ReferenceClocks {
   /** Polls the references if that is due, and awaits them if the replica's clock has jumped. */
   void checkReading(String replicaId, long wallClockMillis) {
     long localMillis = getLocalMillis();
-    long ageMillis = localMillis - replicaReading.localMillis();
+    long ageMillis = localMillis - pollMillis;
     boolean hasJumped =
-        Math.abs(wallClockMillis - replicaReading.extendTo(localMillis))
-            > ClockReadings.MAX_SPREAD_MILLIS;
+        Math.abs(wallClockMillis - pollReplicaMillis - ageMillis) > ClockReadings.MAX_SPREAD_MILLIS;
     if (!hasJumped && ageMillis < POLL_INTERVAL_MILLIS) {
       return;
     }
-    replicaReading = new Reading(wallClockMillis, localMillis);
+    pollMillis = localMillis;
+    pollReplicaMillis = wallClockMillis;
     List<String> nodeIds = selectNodeIds(context.getTopology(), replicaId);
     readingsByNodeId.keySet().retainAll(nodeIds);
-    readingsByNodeId.values().removeIf(old -> localMillis - old.localMillis() > MAX_AGE_MILLIS);
+    readingsByNodeId.values().removeIf(old -> localMillis - old.receiveMillis() > MAX_AGE_MILLIS);
     boolean needsReplies = !nodeIds.isEmpty() && (hasJumped || ageMillis > MAX_AGE_MILLIS);
     awaitedReplyCount = needsReplies ? MIN_REFERENCE_COUNT : 0;
     nodeIdsByRequestId.clear();
@@ -88,14 +96,21 @@ public final class ReferenceClocks {
     awaitedReplyCount = 0;
   }
 
-  long computeMedianMillis(long replicaMillis) {
+  /** Widens the replica's {@code bounds} by the difference that no delay of a reply explains. */
+  BarrierTime widenBounds(BarrierTime bounds) {
     long localMillis = getLocalMillis();
-    long[] referenceMillis = new long[readingsByNodeId.size()];
+    long[] minMillis = new long[readingsByNodeId.size()];
+    long[] maxMillis = new long[minMillis.length];
     int index = 0;
     for (Reading reading : readingsByNodeId.values()) {
-      referenceMillis[index++] = reading.extendTo(localMillis);
+      minMillis[index] = reading.computeMinMillis(localMillis);
+      maxMillis[index++] = reading.computeMaxMillis(localMillis);
     }
-    return computeMedianMillis(replicaMillis, referenceMillis);
+    long passedMillis = bounds.passedMillis();
+    return new BarrierTime(
+        bounds.offset(),
+        Math.min(passedMillis, computeMedianMillis(passedMillis, maxMillis)),
+        Math.max(bounds.upperMillis(), computeMedianMillis(passedMillis, minMillis) + 1));
   }
 
   /** Returns the median of all clocks. Of two medians, it is the one closer to the replica's. */

@@ -2,12 +2,14 @@ package io.sealstore.log.client;
 
 import static io.sealstore.log.Fixtures.createGroup;
 import static io.sealstore.log.Fixtures.createMember;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.sealstore.log.BatchSlots;
 import io.sealstore.log.TestNetwork;
 import io.sealstore.log.TestNode;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.AdminMessage.TimeReply;
 import io.sealstore.protocol.message.AdminMessage.TimeRequest;
@@ -16,7 +18,9 @@ import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bounds of time that a read barrier derives from wrong and silent clocks (rule 13). */
@@ -42,6 +47,7 @@ class BarrierTimeTest {
   private final Map<String, Long> errorMillisByNodeId = new HashMap<>();
   private final Set<String> silentIds = new HashSet<>();
   private final Set<String> askedIds = new HashSet<>();
+  private final Map<String, Long> replyDelayMillisByNodeId = new HashMap<>();
 
   @ParameterizedTest
   @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
@@ -96,6 +102,138 @@ class BarrierTimeTest {
     assertBounds(errorMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "-1, false", "1, true", "-1, true"})
+  void combinesNoClocksThatWereWrongAtDifferentTimes(int sign, boolean isFirstRound) {
+    startCluster(1, "s1", "s2", "s3");
+    if (!isFirstRound) {
+      assertBounds(0);
+    }
+    errorMillisByNodeId.put("s1", sign * HOUR_MILLIS);
+    silentIds.addAll(List.of("s2", "s3"));
+    AtomicBoolean isFinished = startRound();
+    network.advanceTime(50);
+    errorMillisByNodeId.clear();
+    // No later reading of s1 can replace its wrong one.
+    silentIds.add("s1");
+    network.advanceTime(ReadingWindow.WINDOW_MILLIS + 1);
+
+    errorMillisByNodeId.put("s2", sign * HOUR_MILLIS);
+    silentIds.removeAll(List.of("s2", "s3"));
+    network.waitUntil(isFinished::get, 1000);
+
+    assertLastBounds(sign * HOUR_MILLIS);
+  }
+
+  /** The errors are too small to contradict the previous round. */
+  @Test
+  void limitsLateReadingsToBoundsOfEarlierRound() {
+    startCluster(1, "s1", "s2", "s3");
+    assertBounds(0);
+    errorMillisByNodeId.put("s1", 408L);
+    silentIds.addAll(List.of("s2", "s3"));
+    replyDelayMillisByNodeId.put("s1", 400L);
+    AtomicBoolean isFinished = startRound();
+    network.advanceTime(1);
+    errorMillisByNodeId.put("s1", 0L);
+    network.advanceTime(300);
+
+    errorMillisByNodeId.put("s2", 90L);
+    silentIds.remove("s2");
+    network.waitUntil(isFinished::get, 1000);
+
+    assertThat(barrier.getTime().passedMillis()).isLessThanOrEqualTo(getNowMillis());
+  }
+
+  @Test
+  void keepsTimeWhileAllRepliesMissTheWindow() {
+    startCluster(1, "s1", "s2", "s3");
+    assertBounds(0);
+    List.of("s1", "s2", "s3").forEach(nodeId -> replyDelayMillisByNodeId.put(nodeId, 700L));
+
+    for (int count = 0; count < 20; count++) {
+      long startMillis = getNowMillis();
+      assertThat(runRound()).isLessThan(700 + MAX_ROUND_MILLIS);
+      assertThat(barrier.getTime().passedMillis()).isCloseTo(startMillis, within(MAX_ROUND_MILLIS));
+      assertThat(barrier.computeUpperMillis()).isCloseTo(getNowMillis(), within(MAX_ROUND_MILLIS));
+    }
+  }
+
+  @Test
+  void extendsUpperBoundOfStalledRoundOnlyToTrueTime() {
+    startCluster(1, "s1", "s2", "s3");
+    assertBounds(0);
+    silentIds.addAll(List.of("s2", "s3"));
+    AtomicBoolean isFinished = startRound();
+    network.advanceTime(2500);
+
+    silentIds.clear();
+    network.waitUntil(isFinished::get, 1000);
+
+    assertThat(barrier.computeUpperMillis()).isCloseTo(getNowMillis(), within(MAX_ROUND_MILLIS));
+  }
+
+  @Test
+  void awaitsRecoveredReplicaAtNextDisagreement() {
+    startCluster(1, "s1", "s2", "s3");
+    errorMillisByNodeId.put("s1", HOUR_MILLIS);
+    silentIds.add("s3");
+    runRound();
+    errorMillisByNodeId.clear();
+    assertBounds(0);
+    silentIds.clear();
+    assertBounds(0);
+    network.advanceTime(1);
+
+    errorMillisByNodeId.put("s1", HOUR_MILLIS);
+
+    assertBounds(0);
+  }
+
+  @Test
+  void outvotesSlightlySlowClock() {
+    startCluster(1, "s1", "s2", "s3");
+    errorMillisByNodeId.put("s1", -90L);
+    long startMillis = getNowMillis();
+
+    runRound();
+
+    assertThat(barrier.getTime().passedMillis()).isGreaterThanOrEqualTo(startMillis);
+  }
+
+  @Test
+  void leavesStripeWhoseReachableClocksDisagree() {
+    startStripes(1, List.of(createGroup("s1", "s2", "s3"), createGroup("s4", "s5", "s6")));
+    runRound();
+    String wrongId = askedIds.contains("s1") ? "s1" : "s4";
+    errorMillisByNodeId.put(wrongId, -HOUR_MILLIS);
+    silentIds.add(wrongId.equals("s1") ? "s3" : "s6");
+    runRound();
+
+    assertBounds(0);
+  }
+
+  @Test
+  void lowersNoBoundByDelayOfReferencesOrByPause() {
+    List.of("s2", "s3", "s4").forEach(nodeId -> replyDelayMillisByNodeId.put(nodeId, 700L));
+    startCluster(0, "s1");
+    runRound();
+    network.advanceTime(600);
+    assertPassedTimeFollowsStart();
+
+    network.advanceTime(300);
+    runRound();
+    network.getProcess("gateway").pauseProcess(4000);
+    network.advanceTime(4001);
+    assertPassedTimeFollowsStart();
+  }
+
+  private void assertPassedTimeFollowsStart() {
+    long startMillis = getNowMillis();
+    runRound();
+    assertThat(barrier.getTime().passedMillis()).isBetween(startMillis - 1, getNowMillis());
+  }
+
   /** Two overlapping rounds each stop awaiting another replica's clock (rule 7). */
   @Test
   void requiresQuorumAlthoughNoOtherClockIsAwaited() {
@@ -125,6 +263,10 @@ class BarrierTimeTest {
   /** Expects that the bounds of a new round are the true time and that plus {@code errorMillis}. */
   private void assertBounds(long errorMillis) {
     runRound();
+    assertLastBounds(errorMillis);
+  }
+
+  private void assertLastBounds(long errorMillis) {
     assertThat(barrier.getTime().passedMillis() - getNowMillis())
         .isNotPositive()
         .isCloseTo(Math.min(0, errorMillis), within(MAX_ROUND_MILLIS + 200));
@@ -135,17 +277,26 @@ class BarrierTimeTest {
   /** Returns its duration in milliseconds. */
   private long runRound() {
     long startMillis = getNowMillis();
+    network.waitUntil(startRound()::get, 1000);
+    return getNowMillis() - startMillis;
+  }
+
+  /** Returns whether the round has finished. */
+  private AtomicBoolean startRound() {
     var isFinished = new AtomicBoolean();
     askedIds.clear();
     gateway
         .context
         .environment()
         .schedule(0, () -> barrier.requestBarrier(_ -> isFinished.set(true), () -> {}));
-    network.waitUntil(isFinished::get, 1000);
-    return getNowMillis() - startMillis;
+    return isFinished;
   }
 
   private void startCluster(int tolerance, String... replicaIds) {
+    startStripes(tolerance, List.of(createGroup(replicaIds)));
+  }
+
+  private void startStripes(int tolerance, List<Group> stripes) {
     var sequencer = new TestNode(network, "sequencer");
     sequencer
         .context
@@ -155,7 +306,7 @@ class BarrierTimeTest {
             (sender, request) ->
                 sender.send(
                     new Watermark(request.requestId(), 1, new byte[0], /* maxStampMillis= */ 0)));
-    List.of("s1", "s2", "s3", "s4").forEach(this::startNode);
+    List.of("s1", "s2", "s3", "s4", "s5", "s6").forEach(this::startNode);
     network.setFilter((senderId, _, _) -> !silentIds.contains(senderId));
     var layout =
         new Layout(
@@ -165,7 +316,7 @@ class BarrierTimeTest {
             Layout.FIRST_OFFSET,
             sequencer.getSelf(),
             createGroup(),
-            List.of(createGroup(replicaIds)),
+            stripes,
             List.of());
     sequencer.sendMessage(gateway, new NewLayout(layout));
   }
@@ -175,10 +326,19 @@ class BarrierTimeTest {
     environment.addMessageHandler(
         ConfirmRequest.class,
         (sender, request) ->
-            sender.send(new Confirm(request.requestId(), createMember(nodeId), readClock(nodeId))));
+            sendReply(
+                environment,
+                sender,
+                new Confirm(request.requestId(), createMember(nodeId), readClock(nodeId))));
     environment.addMessageHandler(
         TimeRequest.class,
-        (sender, request) -> sender.send(new TimeReply(request.requestId(), readClock(nodeId))));
+        (sender, request) ->
+            sendReply(environment, sender, new TimeReply(request.requestId(), readClock(nodeId))));
+  }
+
+  private void sendReply(Environment environment, Peer receiver, Message reply) {
+    long delayMillis = replyDelayMillisByNodeId.getOrDefault(environment.getSelf().nodeId(), 0L);
+    environment.schedule(MILLISECONDS.toNanos(delayMillis), () -> receiver.send(reply));
   }
 
   private long readClock(String nodeId) {

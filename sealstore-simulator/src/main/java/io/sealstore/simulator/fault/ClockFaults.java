@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
+import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.runtime.Host;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
@@ -18,6 +21,9 @@ import java.util.stream.Stream;
 final class ClockFaults {
   /** A corrected clock still counts as wrong for this long, which outlasts most barrier rounds. */
   private static final long CORRECTION_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Long enough for a periodic round to start. */
+  private static final long FIRST_ERROR_NANOS = MILLISECONDS.toNanos(120);
 
   private static final long RESET_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
   private static final long MAX_ERROR_MILLIS = Duration.ofHours(100).toMillis();
@@ -41,11 +47,56 @@ final class ClockFaults {
 
   /** All hosts get the same error, so that they confirm each other. */
   Runnable jumpClocks() {
-    List<Host> hosts = acquireHosts();
-    Runnable correction = addError(hosts, drawError());
+    return jumpClocks(acquireHosts(), drawError());
+  }
+
+  private Runnable jumpClocks(List<Host> hosts, Duration error) {
+    Runnable correction = addError(hosts, error);
     return () -> {
       correction.run();
       releaseHosts(hosts);
+    };
+  }
+
+  /**
+   * A gateway's round reads some wrong clocks, and reaches the other replicas only after those have
+   * been corrected and others have the same error. Replies of the first ones can be late too.
+   */
+  Runnable jumpClocksInSuccession() {
+    String gatewayId = simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId();
+    Duration error = drawError();
+    List<Host> firstHosts = acquireHosts();
+    List<String> firstIds = firstHosts.stream().map(Host::getId).toList();
+    boolean delaysReplies = simulation.drawBoolean(0.5);
+    MessageRule delayed =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof ConfirmRequest
+                    ? sent.senderId().equals(gatewayId) && !firstIds.contains(sent.receiverId())
+                    : delaysReplies
+                        && sent.message() instanceof Confirm
+                        && sent.receiverId().equals(gatewayId));
+    List<Runnable> repairs =
+        new ArrayList<>(List.of(jumpClocks(firstHosts, error), delayed::releaseMessages));
+    simulation.schedule(
+        FIRST_ERROR_NANOS,
+        () -> {
+          if (!repairs.isEmpty()) {
+            repairs.removeFirst().run();
+          }
+        });
+    simulation.schedule(
+        FIRST_ERROR_NANOS + MILLISECONDS.toNanos(simulation.drawLogUniform(150, 700)),
+        () -> {
+          if (!repairs.isEmpty()) {
+            repairs.add(jumpClocks(acquireHosts(), error));
+            repairs.removeFirst().run();
+          }
+        });
+    return () -> {
+      repairs.forEach(Runnable::run);
+      repairs.clear();
     };
   }
 

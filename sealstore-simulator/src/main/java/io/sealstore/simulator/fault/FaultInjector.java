@@ -190,7 +190,9 @@ public final class FaultInjector {
       return false;
     }
     long durationMillis =
-        kind == FaultKind.SEQUENCER_SPLIT || kind == FaultKind.FULL_MEMORY
+        kind == FaultKind.SEQUENCER_SPLIT
+                || kind == FaultKind.FULL_MEMORY
+                || kind == FaultKind.WALL_CLOCK_SUCCESSION
             ? FAILOVER_MILLIS
             : simulation.drawLogUniform(maxDurationMillis / 50, maxDurationMillis);
     simulation.writeTrace(
@@ -238,6 +240,7 @@ public final class FaultInjector {
                       MILLISECONDS.toNanos(simulation.drawLogUniform(10, 100_000))));
       case WALL_CLOCK_JUMP -> clockFaults.jumpClocks();
       case WALL_CLOCK_JUMP_OF_ALL -> clockFaults.jumpAllStorageClocks();
+      case WALL_CLOCK_SUCCESSION -> clockFaults.jumpClocksInSuccession();
       case WALL_CLOCK_SUSPENSION -> clockFaults.suspendHosts();
       case CONNECTION_RESET -> applyToProcess(host, SimulatedProcess::resetConnections);
       case ISOLATION -> networkFaults.isolateHost(host.getId());

@@ -17,6 +17,8 @@ public enum FaultKind {
    * Moves the wall clocks of all storage nodes. An operator later resets log time if it is ahead.
    */
   WALL_CLOCK_JUMP_OF_ALL,
+  /** Makes some clocks wrong and later others, while a gateway's requests to those are delayed. */
+  WALL_CLOCK_SUCCESSION,
   ISOLATION,
   SPLIT,
   /**

@@ -3,13 +3,14 @@ package io.sealstore.simulator.oracle;
 import static io.sealstore.simulator.runtime.Property.EXPIRY;
 
 import io.sealstore.simulator.runtime.Simulation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Compares the times in the log with the true time. They get no margin while each round of the read
- * barrier has at most f wrong clocks. Otherwise they may be as wrong as the (f+1)th clock.
+ * Compares the times in the log with the true time. They get no margin while at most f clocks of a
+ * round are wrong within any window of rule 13. Otherwise they may be as wrong as the (f+1)th.
  */
 public final class ClockOracle {
   /** A gateway extends a commit time with its own clock for at most this long. */
@@ -18,11 +19,16 @@ public final class ClockOracle {
   /** A gateway extends the upper bound of a round for at most this long. */
   private static final long MAX_UPPER_EXTENSION_MILLIS = 10_000;
 
+  /** The window that the manual states, and 1 ms of rounding. */
+  private static final long WINDOW_MILLIS = 251;
+
   private record Round(String requesterId, long requestId) {}
+
+  private record WrongReading(String replicaId, long errorMillis, long trueMillis) {}
 
   private final Simulation simulation;
   private final int tolerance;
-  private final Map<Round, Map<String, Long>> errorsByRound = new HashMap<>();
+  private final Map<Round, List<WrongReading>> readingsByRound = new HashMap<>();
   private long maxLeadMillis;
   private long maxLeadSinceResetMillis;
   private long maxErrorSinceResetMillis;
@@ -34,18 +40,31 @@ public final class ClockOracle {
     this.tolerance = tolerance;
   }
 
-  /** {@code replicaId} answers a round with a clock that is {@code errorMillis} ahead. */
+  /**
+   * {@code replicaId} answers a round with a clock that is {@code errorMillis} ahead.
+   *
+   * @param canMeasureWindow whether the requester's monotonic clock has been correct
+   */
   public void observeReading(
-      String requesterId, long requestId, String replicaId, long errorMillis) {
+      String requesterId,
+      long requestId,
+      String replicaId,
+      long errorMillis,
+      boolean canMeasureWindow) {
     if (errorMillis == 0) {
       return;
     }
     maxErrorSinceResetMillis = Math.max(maxErrorSinceResetMillis, errorMillis);
     lastWrongReadingMillis = simulation.getWallClockMillis();
     simulation.countPath("oracle_wrong_clock_readings", 1);
-    Map<String, Long> errors =
-        errorsByRound.computeIfAbsent(new Round(requesterId, requestId), _ -> new HashMap<>());
-    errors.put(replicaId, errorMillis);
+    List<WrongReading> readings =
+        readingsByRound.computeIfAbsent(new Round(requesterId, requestId), _ -> new ArrayList<>());
+    if (canMeasureWindow) {
+      readings.removeIf(reading -> lastWrongReadingMillis - reading.trueMillis() > WINDOW_MILLIS);
+    }
+    readings.add(new WrongReading(replicaId, errorMillis, lastWrongReadingMillis));
+    Map<String, Long> errors = new HashMap<>();
+    readings.forEach(reading -> errors.put(reading.replicaId(), reading.errorMillis()));
     if (errors.size() > tolerance) {
       List<Long> sortedErrors = errors.values().stream().sorted().toList();
       long leadMillis = sortedErrors.reversed().get(tolerance);

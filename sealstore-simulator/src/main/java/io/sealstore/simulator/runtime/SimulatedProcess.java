@@ -71,6 +71,11 @@ public final class SimulatedProcess implements Scheduler, Network {
     return isPaused;
   }
 
+  /** Returns whether {@link #getNanoTime} has never drifted, jumped or stopped. */
+  public boolean hasCorrectMonotonicClock() {
+    return clockRate == 1 && clockJumpNanos == 0 && !isSuspended;
+  }
+
   @Override
   public long getNanoTime() {
     return (long) ((simulation.getNanoTime() - startNanos) * clockRate) + clockJumpNanos;

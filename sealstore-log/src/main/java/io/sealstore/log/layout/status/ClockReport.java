@@ -16,7 +16,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Derives from the heartbeats which bounds of time the read barriers get (rule 13). */
+/**
+ * Derives from the heartbeats which bounds of time the read barriers can get (rule 13). A clock
+ * that others outvote counts too, because a gateway may not reach those.
+ */
 final class ClockReport {
   /** Exceeds the delay of a live node's heartbeat. The alerts use the same value. */
   private static final long MAX_ERROR_MILLIS = 3000;
@@ -39,9 +42,11 @@ final class ClockReport {
     layout.stripes().forEach(stripe -> addBounds(topology, layout.tolerance(), stripe));
   }
 
-  /** Returns the distance between the lowest and the highest bound of all stripes. */
+  /** Returns the distance between the lowest and the highest clock that a barrier can read. */
   long getUncertaintyMillis() {
-    return boundsMillis.getCount() == 0 ? 0 : boundsMillis.getMax() - boundsMillis.getMin();
+    LongSummaryStatistics clocksMillis =
+        usedClocksByNodeId.values().stream().mapToLong(Instant::toEpochMilli).summaryStatistics();
+    return clocksMillis.getCount() == 0 ? 0 : clocksMillis.getMax() - clocksMillis.getMin();
   }
 
   /** Returns by how much log time exceeds the highest bound, or 0. */
@@ -61,7 +66,7 @@ final class ClockReport {
     if (getUncertaintyMillis() > MAX_ERROR_MILLIS) {
       problems.add(
           new Problem(
-              "The clocks=%s disagree, so expiry can be off by up to seconds=%d."
+              "The clocks=%s disagree, so expiry can be late by up to seconds=%d."
                   .formatted(usedClocksByNodeId, getUncertaintyMillis() / 1000),
               "Correct the wrong clocks and keep them synchronized, and start the storage nodes that are down."));
     }

@@ -19,11 +19,25 @@ class ClockReportTest {
   private static final long AHEAD_MILLIS = NOW_MILLIS + 60_000;
 
   @Test
-  void omitsOutvotedClock() {
-    assertThat(createReport(1, NOW_MILLIS, AHEAD_MILLIS, NOW_MILLIS, NOW_MILLIS).listProblems())
+  void omitsClocksWithinThreeSeconds() {
+    assertThat(
+            createReport(1, NOW_MILLIS, NOW_MILLIS + 3000, NOW_MILLIS, NOW_MILLIS).listProblems())
         .isEmpty();
-    assertThat(createReport(0, NOW_MILLIS, NOW_MILLIS, AHEAD_MILLIS, NOW_MILLIS).listProblems())
-        .isEmpty();
+  }
+
+  /** One cut link of a gateway lets such a clock delay expiry. */
+  @Test
+  void namesOutvotedClock() {
+    for (ClockReport report :
+        List.of(
+            createReport(1, NOW_MILLIS, NOW_MILLIS, AHEAD_MILLIS, NOW_MILLIS),
+            createReport(0, NOW_MILLIS, NOW_MILLIS, AHEAD_MILLIS, NOW_MILLIS))) {
+      assertThat(report.getUncertaintyMillis()).isEqualTo(60_000);
+      assertThat(report.listProblems())
+          .singleElement()
+          .asString()
+          .contains("b=1970-01-01T00:17:40Z", "seconds=60");
+    }
   }
 
   @Test

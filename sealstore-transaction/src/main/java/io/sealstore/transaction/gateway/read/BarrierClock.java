@@ -59,6 +59,11 @@ public final class BarrierClock {
     return barrier.getTime().passedMillis();
   }
 
+  /** Returns a time that has just passed, or 0 while this gateway does not reach the log. */
+  long getRecentPassedMillis() {
+    return barrier.hasRoundWithin(Timing.MAX_LAG_NANOS) ? getPassedMillis() : 0;
+  }
+
   /** Returns true after a long pause of this process, until a later round has finished. */
   public boolean hasPaused() {
     return roundStartNanos < pauseEndNanos || isCheckLate();
@@ -88,8 +93,7 @@ public final class BarrierClock {
     BarrierTime time = barrier.getTime();
     long commitMillis =
         Math.max(time.passedMillis(), roundTime.passedMillis() + getConfirmedAgeMillis());
-    long upperMillis =
-        Math.max(time.upperMillis(), roundTime.upperMillis() + getAgeMillis(roundStartNanos));
+    long upperMillis = barrier.computeUpperMillis();
     // Replay ignores the stamp if any source of its times precedes the last reset.
     long offset = Math.min(time.offset(), roundTime.offset());
     if (readers.getLogTimeMillis() > upperMillis) {
@@ -131,7 +135,6 @@ public final class BarrierClock {
   }
 
   private void finishRound(long startNanos) {
-
     roundTime = barrier.getTime();
     roundStartNanos = startNanos;
     roundEndNanos = environment.getNanoTime();

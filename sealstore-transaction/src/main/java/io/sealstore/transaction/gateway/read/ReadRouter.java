@@ -25,7 +25,6 @@ import io.sealstore.transaction.gateway.admission.RequestStage;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongUnaryOperator;
 
 /** Resolves the snapshot of a request, then sends it to the readers of its shards. */
 public final class ReadRouter {
@@ -95,14 +94,19 @@ public final class ReadRouter {
   /** Later pages must use the first one's snapshot, so any tick precedes that. */
   public void routeTableScan(
       long sessionId, TableScanRequest scan, Consumer<ClientMessage> onReply) {
-    if (scan.selector().mode() == Mode.FRESH) {
-      awaitFreshSnapshot(
-          scan.selector().passedMillis(),
-          readers::getDueMillisAt,
+    SnapshotSelector selector = scan.selector();
+    long callMillis = selector.passedMillis();
+    LongConsumer action =
+        snapshot -> scanTable(sessionId, scan, selector.toAtLeast(snapshot), onReply);
+    if (selector.mode() == Mode.FRESH) {
+      awaitBarrier(
           onReply,
-          snapshot -> scanTable(sessionId, scan, scan.selector().toAtLeast(snapshot), onReply));
+          snapshot ->
+              awaitAllExpiries(snapshot, context.limitToRound(callMillis), onReply, action));
+    } else if (selector.mode() == Mode.AT_LEAST && context.clock().getRecentPassedMillis() > 0) {
+      awaitAllExpiries(0, context.limitToRound(callMillis), onReply, action);
     } else {
-      scanTable(sessionId, scan, scan.selector(), onReply);
+      scanTable(sessionId, scan, selector, onReply);
     }
   }
 
@@ -142,7 +146,7 @@ public final class ReadRouter {
             : 0;
     awaitFreshSnapshot(
         callMillis,
-        _ -> validity.pinId() == Validity.NO_PIN ? validity.validUntilMillis() : 0,
+        validity.pinId() == Validity.NO_PIN ? validity.validUntilMillis() : 0,
         onReply,
         barrierSnapshot -> {
           if (validation.reads().getCount() > MAX_VALIDATED_READ_COUNT) {
@@ -197,43 +201,64 @@ public final class ReadRouter {
   }
 
   /**
-   * Passes {@code action} a snapshot after a barrier, and after a tick if the time that {@code
-   * dueMillis} returns for the barrier's snapshot is overdue at {@code callMillis}, or at the
-   * barrier's time if that is 0.
+   * Passes {@code action} a snapshot after a barrier, and after a tick if {@code dueMillis} is
+   * overdue at {@code callMillis}, or at the barrier's time if that is 0.
    */
   private void awaitFreshSnapshot(
-      long callMillis,
-      LongUnaryOperator dueMillis,
-      Consumer<ClientMessage> onRefusal,
-      LongConsumer action) {
+      long callMillis, long dueMillis, Consumer<ClientMessage> onRefusal, LongConsumer action) {
+    awaitBarrier(
+        onRefusal,
+        snapshot ->
+            awaitExpiry(snapshot, dueMillis, context.limitToRound(callMillis), onRefusal, action));
+  }
+
+  private void awaitBarrier(Consumer<ClientMessage> onRefusal, LongConsumer onSnapshot) {
     context
         .barrier()
         .requestBarrier(
             offset -> {
               RequestStage.BARRIER.finishFor(onRefusal);
-              long snapshot = Position.getSnapshotAt(offset);
-              long passedMillis = context.limitToRound(callMillis);
-              long overdueMillis = ReadTime.computeOverdueMillis(passedMillis);
-              if (dueMillis.applyAsLong(snapshot) > overdueMillis) {
-                action.accept(snapshot);
-                return;
-              }
-              context
-                  .ticker()
-                  .advanceLogTime(
-                      overdueMillis,
-                      tickSnapshot -> action.accept(Math.max(snapshot, tickSnapshot)),
-                      refusal -> {
-                        if (refusal.reason() == Refusal.Reason.DISK_FULL) {
-                          action.accept(snapshot);
-                        } else {
-                          onRefusal.accept(refusal.withPassedMillis(passedMillis));
-                        }
-                      });
+              onSnapshot.accept(Position.getSnapshotAt(offset));
             },
             () -> {
               RequestStage.BARRIER.finishFor(onRefusal);
               onRefusal.accept(BARRIER_TIMEOUT);
+            });
+  }
+
+  /**
+   * Passes {@code action} a snapshot from {@code minSnapshot} on in which no shard has an overdue
+   * record. The readers' reports say nothing about a snapshot before them.
+   */
+  private void awaitAllExpiries(
+      long minSnapshot, long passedMillis, Consumer<ClientMessage> onRefusal, LongConsumer action) {
+    long snapshot = Math.max(minSnapshot, readers.getNewestSnapshot());
+    awaitExpiry(snapshot, readers.getDueMillisAt(snapshot), passedMillis, onRefusal, action);
+  }
+
+  /** Passes {@code action} the {@code snapshot}, or one after a tick if its record is overdue. */
+  private void awaitExpiry(
+      long snapshot,
+      long dueMillis,
+      long passedMillis,
+      Consumer<ClientMessage> onRefusal,
+      LongConsumer action) {
+    long overdueMillis = ReadTime.computeOverdueMillis(passedMillis);
+    if (dueMillis > overdueMillis) {
+      action.accept(snapshot);
+      return;
+    }
+    context
+        .ticker()
+        .advanceLogTime(
+            overdueMillis,
+            tickSnapshot -> action.accept(Math.max(snapshot, tickSnapshot)),
+            refusal -> {
+              if (refusal.reason() == Refusal.Reason.DISK_FULL) {
+                action.accept(snapshot);
+              } else {
+                onRefusal.accept(refusal.withPassedMillis(passedMillis));
+              }
             });
   }
 }

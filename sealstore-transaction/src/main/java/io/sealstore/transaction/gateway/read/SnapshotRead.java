@@ -63,7 +63,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
       return;
     }
     if (passedMillis <= 0) {
-      passedMillis = context.clock().isCurrent() ? context.clock().getPassedMillis() : 0;
+      passedMillis = context.clock().getRecentPassedMillis();
     }
     sendRead(selector);
   }
