@@ -76,7 +76,7 @@ class StaleExpiryScenarioTest {
 
   @Test
   void servesTableScanWhileGatewayIsCutOff() {
-    var unused = cluster.getNetwork().blockLinks(LOG_IDS, List.of("gateway"));
+    var _ = cluster.getNetwork().blockLinks(LOG_IDS, List.of("gateway"));
     cluster.runFor(OUTAGE);
 
     cluster.waitForResult(startScan());
