@@ -2,6 +2,7 @@ package io.sealstore.transport;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** A further event loop of a host, and the queues to and from it. */
 final class IoThread {
@@ -26,10 +27,10 @@ final class IoThread {
   private volatile boolean isProbeQueued;
   private volatile long lastQueueNanos;
 
-  IoThread(EventLoop eventLoop, EventLoop hostLoop) {
+  IoThread(EventLoop eventLoop, EventLoop hostLoop, Consumer<Throwable> onFailure) {
     this.eventLoop = eventLoop;
-    this.ioExecutor = new TaskHandoff(hostLoop, eventLoop);
-    this.hostExecutor = new TaskHandoff(eventLoop, hostLoop);
+    this.ioExecutor = new TaskHandoff(hostLoop, eventLoop, onFailure);
+    this.hostExecutor = new TaskHandoff(eventLoop, hostLoop, onFailure);
   }
 
   /** Called on the host. Returns how long its latest probe has waited for this thread. */

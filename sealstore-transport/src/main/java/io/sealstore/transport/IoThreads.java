@@ -3,6 +3,7 @@ package io.sealstore.transport;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IoThreads {
   private final EventLoop hostLoop;
+  private final Consumer<Throwable> onFailure;
   private final List<IoThread> threads = new ArrayList<>();
   private @Nullable IoThread nodeThread;
   private List<IoThread> clientThreads = List.of();
@@ -19,7 +21,9 @@ final class IoThreads {
   /** A thread starts with its first task, so it gets none before it has a socket. */
   private boolean hasOffloadedClient;
 
-  IoThreads(EventLoop hostLoop) {
+  /** Any thread may call {@code onFailure}, with the exception of a task. */
+  IoThreads(EventLoop hostLoop, Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
     this.hostLoop = hostLoop;
   }
 
@@ -74,7 +78,7 @@ final class IoThreads {
   }
 
   private IoThread addThread(EventLoop loop) {
-    var thread = new IoThread(loop, hostLoop);
+    var thread = new IoThread(loop, hostLoop, onFailure);
     threads.add(thread);
     return thread;
   }

@@ -55,6 +55,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final TransportCounters counters;
   final EventBatcher batcher;
   final IoThreads ioThreads;
+  final AcknowledgementMonitor acknowledgementMonitor = new AcknowledgementMonitor(this);
   final @Nullable TrustMonitor trustMonitor;
   HostResolver resolver = HostResolver.SYSTEM;
   MessageGuard guard = MessageGuard.BY_CERTIFICATE;
@@ -100,7 +101,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
     environment.setSecretRandom(SEEDS);
     this.counters = new TransportCounters(environment.getMetrics());
-    this.ioThreads = new IoThreads(eventLoop);
+    this.ioThreads = new IoThreads(eventLoop, this::abort);
     this.batcher = new EventBatcher(this, this.eventLoop);
     this.inboundPeers = new InboundPeers(maxInboundBufferBytes, environment.getMetrics());
     Credentials credentials = cluster.credentials();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
@@ -52,6 +53,9 @@ abstract class SocketPeer implements Peer {
 
   /** Avoids the cache misses of asking a channel whose socket has taken all of its output. */
   private boolean mayHaveUnsentBytes;
+
+  /** Whether the {@link AcknowledgementMonitor} has this connection. */
+  private boolean isMonitored;
 
   private long pacerWindowEndNanos;
   private boolean isClientConnection;
@@ -272,6 +276,10 @@ abstract class SocketPeer implements Peer {
       return;
     }
     pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
+    if (!isMonitored && channel instanceof EpollSocketChannel epollChannel) {
+      isMonitored = true;
+      host.acknowledgementMonitor.addConnection(this, epollChannel);
+    }
     int sizeBytes = frames == null ? 0 : frames.writerIndex();
     if (socket != null) {
       socket.flushFrames(frames);
@@ -289,6 +297,11 @@ abstract class SocketPeer implements Peer {
     }
   }
 
+  /** Called when the other end has acknowledged all output. */
+  final void recordAcknowledgement() {
+    isMonitored = false;
+  }
+
   final void closeConnection(Throwable cause) {
     if (channel == null && output == null) {
       return;
@@ -296,6 +309,7 @@ abstract class SocketPeer implements Peer {
     Channel closedChannel = channel;
     channel = null;
     isConnected = false;
+    isMonitored = false;
     hasSentMessage = false;
     localLogId = LogIds.NONE;
     remoteLogId = LogIds.NONE;

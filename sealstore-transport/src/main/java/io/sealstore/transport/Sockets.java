@@ -35,6 +35,9 @@ public final class Sockets {
   /** A new attempt replaces TCP's exponentially spaced retransmissions of the SYN. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
+  /** They are one second apart. */
+  private static final int KEEPALIVE_PROBE_COUNT = 3;
+
   /** Reading at most 1 MiB from a connection per iteration bounds the delay of all others. */
   static final int MAX_READS_PER_ITERATION = 4;
 
@@ -89,13 +92,12 @@ public final class Sockets {
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (Epoll.isAvailable()) {
-      // Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval
-      // doubles during a partition, and the connection is silent for as long again after it heals.
+      // The timeout replaces the count of probes, and starts at the last received packet. It also
+      // closes a connection whose receiver has had a full window for as long.
+      int idleSeconds = (int) NANOSECONDS.toSeconds(Timing.SETTLING_TIME_NANOS);
       config.setOption(
-          EpollChannelOption.TCP_USER_TIMEOUT,
-          (int) NANOSECONDS.toMillis(Timing.LOSS_TIMEOUT_NANOS));
-      config.setOption(
-          EpollChannelOption.TCP_KEEPIDLE, (int) NANOSECONDS.toSeconds(Timing.SETTLING_TIME_NANOS));
+          EpollChannelOption.TCP_USER_TIMEOUT, 1000 * (idleSeconds + KEEPALIVE_PROBE_COUNT));
+      config.setOption(EpollChannelOption.TCP_KEEPIDLE, idleSeconds);
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
     }
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,7 @@ final class TaskHandoff implements Executor {
 
   private final SingleThreadEventLoop sourceLoop;
   private final SingleThreadEventLoop targetLoop;
+  private final Consumer<Throwable> onFailure;
 
   // Of the source's thread.
   private final List<Runnable> unpublishedTasks = new ArrayList<>();
@@ -31,14 +33,14 @@ final class TaskHandoff implements Executor {
   private List<Runnable> tasks = new ArrayList<>();
   private boolean isBatchScheduled;
 
-  TaskHandoff(EventLoop sourceLoop, EventLoop targetLoop) {
+  /** {@code onFailure} gets what a task throws, on the target. The later tasks still run. */
+  TaskHandoff(EventLoop sourceLoop, EventLoop targetLoop, Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
     this.sourceLoop = (SingleThreadEventLoop) sourceLoop;
     this.targetLoop = (SingleThreadEventLoop) targetLoop;
   }
 
-  /**
-   * Called on the source. {@code task} must not throw, and is dropped if the target has stopped.
-   */
+  /** Called on the source. {@code task} is dropped if the target has stopped. */
   @Override
   public void execute(Runnable task) {
     unpublishedTasks.add(task);
@@ -84,7 +86,13 @@ final class TaskHandoff implements Executor {
       batch = tasks;
       tasks = new ArrayList<>();
     }
-    batch.forEach(Runnable::run);
+    for (Runnable task : batch) {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        onFailure.accept(e);
+      }
+    }
     if (!targetLoop.isShutdown()) {
       targetLoop.executeAfterEventLoopIteration(this::finishBatch);
     }

@@ -6,9 +6,11 @@ import static io.sealstore.transport.HostFixture.SERVER_ID;
 import static io.sealstore.transport.HostFixture.TIMEOUT_SECONDS;
 import static io.sealstore.transport.HostFixture.createWrite;
 import static io.sealstore.transport.HostFixture.takeNext;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.transport.HostFixture.RecordingHost;
 import java.net.InetSocketAddress;
@@ -20,6 +22,8 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server whose clients, after the first, are spread over two threads. */
 class IoThreadsTest {
@@ -63,16 +67,33 @@ class IoThreadsTest {
   }
 
   /** Together the clients send more than the threads may pass on. */
-  @Test
-  void resumesAfterTheHostWasBlocked() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void resumesAfterTheHostWasBlocked(int blockedSeconds) throws Exception {
     var isHostReleased = new CompletableFuture<Boolean>();
     server.host.execute(isHostReleased::join);
     int entryBytes = 3 * IoThread.MAX_UNDELIVERED_BYTES / CLIENT_COUNT;
 
     clients.forEach(client -> client.sendToServer(createWrite(1, entryBytes)));
-    isHostReleased.completeOnTimeout(true, 1, SECONDS);
+    isHostReleased.completeOnTimeout(true, blockedSeconds, SECONDS);
 
     assertEchoes(1, offset -> entryBytes);
+  }
+
+  /** Termination waits for the same queue, so it would hang if the exception had stopped that. */
+  @Test
+  void terminatesHostIfTaskOfThreadThrows() {
+    var failure = new OutOfMemoryError("direct memory");
+    server.host.execute(() ->
+        requireNonNull(
+                server.host.ioThreads.selectThread(/* isClientConnection= */ true, CLIENT_COUNT))
+            .ioExecutor
+            .execute(() -> {
+              throw failure;
+            }));
+
+    assertThatThrownBy(() -> server.host.getTermination().get(TIMEOUT_SECONDS, SECONDS))
+        .hasCause(failure);
   }
 
   @Test
