@@ -1,6 +1,6 @@
 # silent-node-delays-missing-file
 
-**Open.** A delay, without a loss. **Found by** simulator seed 11612 on `b200a79f`.
+A delay, without a loss. **Found by** simulator seed 11612 on `b200a79f`.
 
 **How it showed.** With f=2, one replica's disk stayed full and another storage node could not send. No checkpoint completed for 90 s, and the gateway admitted about 7 commits per second.
 
@@ -11,6 +11,6 @@
 3. `RangeReader` repeats a failed read ten times, which is meant to take 1 s. Here it takes about 110 s, until the load fails and can use the new files.
 4. The reader's next checkpoint waits for that load. With a full replica, a late checkpoint makes the gateways refuse commits.
 
-**Fix.** None was made. `RangeReader` should bound its retries by time, not by count. The seed passed in an experiment that did not repeat a read of over 5 s.
+**Fix.** `RangeReader` bounds its retries by the elapsed time, so the load fails after one wait of 10 s. That wait remains, and so does the reload of a reader whose base is deleted (`core-checkpoint-reloads-all-readers`).
 
-**Test.** None. `scripts/simulate --seed 11612` reproduces it on that commit.
+**Test.** `ColdLoadScenarioTest.noticesDeletedFileAfterOneTimeoutOfSilentNode`.

@@ -65,6 +65,7 @@ class EvictionScenarioTest {
   private static final int ROW_COUNT = 2;
   private static final int VALUE_BYTES = 500;
   private static final long LIMIT_BYTES = PARTITION_COUNT * ROW_COUNT * VALUE_BYTES / 4;
+  private static final Duration HOLD_LIFETIME = Duration.ofSeconds(20);
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(30));
 
@@ -234,6 +235,42 @@ class EvictionScenarioTest {
 
     assertThat(evicting.getCounter("reader_expired_records")).isOne();
     readers.stream().filter(node -> !node.equals(evicting)).forEach(SimulatedNode::start);
+  }
+
+  /** A reader sends no purge while it loads, so no partition may wait for one. */
+  @Test
+  void restartsAfterHoldsOfAllPartitionsHaveExpired() {
+    putHoldsIntoAllPartitions();
+    readers.forEach(SimulatedNode::kill);
+    cluster.runFor(HOLD_LIFETIME);
+    cluster
+        .getNodes(Role.STORAGE)
+        .forEach(node -> node.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ofMillis(20)));
+    maxUsedBytes = 0;
+    readers.forEach(SimulatedNode::start);
+    cluster.pollUntil(
+        "the records are loaded",
+        () -> reader.getMetric("reader_records") > 0 && reader.getMetric("reader_loading") == 0);
+    cluster
+        .getNodes(Role.STORAGE)
+        .forEach(node -> node.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ZERO));
+
+    waitUntilHoldsArePurged();
+    assertThat(maxUsedBytes).isLessThan(LIMIT_BYTES * 3 / 2);
+  }
+
+  @Test
+  void acceptsPutsWhileHoldsOfAllPartitionsExpire() {
+    putHoldsIntoAllPartitions();
+    maxUsedBytes = 0;
+
+    for (long count = 0; count < 5 * HOLD_LIFETIME.toSeconds(); count++) {
+      putValues(List.of(createKey(PARTITION_COUNT, 0)));
+      cluster.runFor(Duration.ofMillis(200));
+    }
+
+    waitUntilHoldsArePurged();
+    assertThat(maxUsedBytes).isLessThan(LIMIT_BYTES * 5 / 4);
   }
 
   /** The partition takes several steps of a lookup, and the first has only the old version. */
@@ -437,6 +474,23 @@ class EvictionScenarioTest {
         .getNetwork()
         .holdMessages(
             sent -> sent.message() instanceof ReadFile && sent.senderId().equals(node.getId()));
+  }
+
+  /** They all expire at once. */
+  private void putHoldsIntoAllPartitions() {
+    write(writes ->
+        IntStream.range(0, PARTITION_COUNT)
+            .forEach(index -> writes.put(createKey(index, ROW_COUNT), new byte[1], HOLD_LIFETIME)));
+    waitUntilWritesAreApplied();
+    runFullCheckpoint(reader);
+    assertThat(reader.getMetric("reader_records")).isEqualTo(PARTITION_COUNT * (ROW_COUNT + 1));
+  }
+
+  private void waitUntilHoldsArePurged() {
+    for (SimulatedNode node : readers) {
+      cluster.pollUntil(
+          "the holds are purged", () -> node.getMetric("reader_records") == expectedValues.size());
+    }
   }
 
   private void changeEveryPartition() {

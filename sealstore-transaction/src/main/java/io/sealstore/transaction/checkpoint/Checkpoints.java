@@ -45,6 +45,9 @@ public final class Checkpoints implements PartitionSource {
 
     /** Adds what the unanswered reads need. The store has delivered all results. */
     void addPartitionsInUse(PartitionsInUse partitions);
+
+    /** Returns whether the reader sends purges at present. */
+    boolean canPurge();
   }
 
   private final Environment environment;
@@ -366,6 +369,11 @@ public final class Checkpoints implements PartitionSource {
       return Math.max(
           plan == null ? 0 : plan.getFirstServedOffset(),
           isReplaying ? tailer.getNextOffset() - 1 : 0);
+    }
+
+    @Override
+    public boolean canPurge() {
+      return listener.canPurge();
     }
 
     @Override

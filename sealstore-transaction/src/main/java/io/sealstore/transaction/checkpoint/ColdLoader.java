@@ -9,6 +9,7 @@ import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.file.HashRange;
 import io.sealstore.transaction.file.RecordBuffer;
 import io.sealstore.transaction.store.ColdPartitions;
+import io.sealstore.transaction.store.PartitionLoad;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,11 +31,18 @@ final class ColdLoader {
   /** The lookups of reads. Their queue outlasts the reads that time out. */
   private static final int MAX_LOOKUP_COUNT = 1 << 16;
 
-  /** No other lookup starts above this number, so that few are ahead of a read. */
+  /** The lookups for deferred writes and purges. They do not queue behind those of reads. */
   private static final int MAX_BACKGROUND_LOOKUP_COUNT = 32;
 
   private static final int MAX_SCAN_COUNT = 3;
   private static final int STEPS_PER_SCAN = 16;
+
+  /** Whether the loads of all due partitions have started, or what the next one waits for. */
+  enum DueLoads {
+    STARTED,
+    LACK_LOOKUPS,
+    LACK_MEMORY
+  }
 
   /** The side of the reader's memory. */
   interface Listener {
@@ -67,6 +75,11 @@ final class ColdLoader {
   private final BitSet scannedBuckets = new BitSet();
   private final Map<Long, Fetch> lookupsByHash = new LinkedHashMap<>();
   private final Map<BucketRange, Fetch> scansByBuckets = new LinkedHashMap<>();
+  private int backgroundLookupCount;
+
+  /** The estimated size of what the scans and the background lookups will add to the memory. */
+  private long loadingBytes;
+
   private int nextDeferredBucket;
   private int nextDueBucket;
 
@@ -95,7 +108,7 @@ final class ColdLoader {
   void requestPartition(long partitionHash) {
     if (lookupsByHash.size() < MAX_LOOKUP_COUNT
         && (!partitions.isStalled() || !hasDeferredWrite(partitionHash))) {
-      startLookup(partitionHash);
+      startLookup(partitionHash, /* isBackground= */ false);
     }
   }
 
@@ -124,7 +137,7 @@ final class ColdLoader {
       sizeBytes += estimateBucketBytes(to++);
     }
     if (to > from) {
-      startScan(new BucketRange(from, to));
+      startScan(new BucketRange(from, to), sizeBytes);
     }
     return sizeBytes;
   }
@@ -163,17 +176,37 @@ final class ColdLoader {
     }
   }
 
-  /** Starts to load the partitions with a record that expires by {@code timeMillis}. */
-  void loadDuePartitions(long timeMillis) {
-    for (int count = 0; count < BucketRange.BUCKET_COUNT && canStartLookup(); count++) {
+  /**
+   * Starts to load the partitions with a record that expires by {@code timeMillis}.
+   *
+   * @param maxBytes bounds these loads together with the running ones
+   * @param admitsOne whether one partition may exceed {@code maxBytes} if no other load runs
+   */
+  DueLoads loadDuePartitions(long timeMillis, long maxBytes, boolean admitsOne) {
+    for (int count = 0; count < BucketRange.BUCKET_COUNT; count++) {
       int bucket = nextDueBucket;
-      nextDueBucket = (bucket + 1) % BucketRange.BUCKET_COUNT;
-      if (!partitions.isBucketResident(bucket) && !scannedBuckets.get(bucket)) {
-        var batch = new LookupBatch(bucket);
+      if (needsScan(bucket) && partitions.getDueMillis(bucket) <= timeMillis) {
+        if (!canStartLookup()) {
+          return DueLoads.LACK_LOOKUPS;
+        }
+        long freeBytes = maxBytes - loadingBytes;
+        long maxCount =
+            estimateBucketBytes(bucket) <= freeBytes
+                ? MAX_BACKGROUND_LOOKUP_COUNT
+                : Math.clamp(
+                    freeBytes / estimatePartitionBytes(bucket),
+                    admitsOne && loadingBytes == 0 ? 1 : 0,
+                    MAX_BACKGROUND_LOOKUP_COUNT - 1);
+        if (maxCount == 0) {
+          return DueLoads.LACK_MEMORY;
+        }
+        var batch = new LookupBatch(bucket, maxCount);
         partitions.visitDueHashes(bucket, timeMillis, batch::addHash);
         batch.startLoading(/* isRequired= */ false);
       }
+      nextDueBucket = (bucket + 1) % BucketRange.BUCKET_COUNT;
     }
+    return DueLoads.STARTED;
   }
 
   /** No call of the listener, and no use of the store, follows. */
@@ -194,7 +227,7 @@ final class ColdLoader {
       boolean isRequired = partitions.getFirstDeferredPosition(bucket) <= requiredPositions[bucket];
       if (!scannedBuckets.get(bucket)
           && (!partitions.isStalled() || (isRequired && listener.hasRoom()))) {
-        var batch = new LookupBatch(bucket);
+        var batch = new LookupBatch(bucket, MAX_BACKGROUND_LOOKUP_COUNT);
         partitions.visitDeferredHashes(bucket, batch::addHash);
         batch.startLoading(isRequired);
       }
@@ -203,7 +236,7 @@ final class ColdLoader {
   }
 
   private boolean canStartLookup() {
-    return lookupsByHash.size() < MAX_BACKGROUND_LOOKUP_COUNT
+    return backgroundLookupCount < MAX_BACKGROUND_LOOKUP_COUNT
         && scansByBuckets.size() < MAX_SCAN_COUNT;
   }
 
@@ -222,6 +255,11 @@ final class ColdLoader {
     return state.estimateRecordBytes(new BucketRange(bucket, bucket + 1));
   }
 
+  /** {@code bucket} must have an evicted partition. */
+  private long estimatePartitionBytes(int bucket) {
+    return 1 + estimateBucketBytes(bucket) / partitions.getPartitionCount(bucket);
+  }
+
   private Checkpoint getBase(int bucket) {
     updateBase(bucket);
     return Objects.requireNonNull(bases[bucket]);
@@ -234,7 +272,7 @@ final class ColdLoader {
     }
   }
 
-  private void startLookup(long hash) {
+  private void startLookup(long hash, boolean isBackground) {
     if (lookupsByHash.containsKey(hash)) {
       return;
     }
@@ -243,8 +281,14 @@ final class ColdLoader {
     List<CheckpointFile> layers = getBase(bucket).manifest().files();
     lookupCounter.increment();
     fetchCounts[bucket]++;
+    long sizeBytes = isBackground ? estimatePartitionBytes(bucket) : 0;
+    loadingBytes += sizeBytes;
+    backgroundLookupCount += isBackground ? 1 : 0;
+    PartitionLoad load = partitions.startLoad(hash);
     Runnable endLookup =
         () -> {
+          loadingBytes -= sizeBytes;
+          backgroundLookupCount -= isBackground ? 1 : 0;
           lookupsByHash.remove(hash);
           fetchCounts[bucket]--;
           listener.handleLookupEnd(bucket);
@@ -254,9 +298,10 @@ final class ColdLoader {
         fetcher.fetchPartition(
             layers,
             hash,
-            partitions::loadRecord,
+            /* isQueued= */ !isBackground,
+            load::loadRecord,
             /* onFinished= */ () -> {
-              partitions.finishPartition(hash);
+              load.finishLoad();
               endLookup.run();
             },
             /* onMissing= */ () -> {
@@ -265,12 +310,14 @@ final class ColdLoader {
             }));
   }
 
-  private void startScan(BucketRange buckets) {
+  private void startScan(BucketRange buckets, long sizeBytes) {
+    loadingBytes += sizeBytes;
     scanCounter.increment();
     scannedBuckets.set(buckets.from(), buckets.to());
     streamBuckets(buckets).forEach(bucket -> fetchCounts[bucket]++);
     Runnable endScan =
         () -> {
+          loadingBytes -= sizeBytes;
           scansByBuckets.remove(buckets);
           scannedBuckets.clear(buckets.from(), buckets.to());
           streamBuckets(buckets).forEach(bucket -> fetchCounts[bucket]--);
@@ -317,9 +364,11 @@ final class ColdLoader {
   /** Partitions of one bucket that no read waits for. If they are many, one scan loads them. */
   private final class LookupBatch {
     private final int bucket;
+    private final long maxCount;
     private final LongHashSet hashes = new LongHashSet();
 
-    LookupBatch(int bucket) {
+    LookupBatch(int bucket, long maxCount) {
+      this.maxCount = maxCount;
       this.bucket = bucket;
     }
 
@@ -328,14 +377,14 @@ final class ColdLoader {
       if (!lookupsByHash.containsKey(hash)) {
         hashes.add(hash);
       }
-      return hashes.size() < MAX_BACKGROUND_LOOKUP_COUNT;
+      return hashes.size() < maxCount;
     }
 
     void startLoading(boolean isRequired) {
       if (hashes.size() == MAX_BACKGROUND_LOOKUP_COUNT) {
         var _ = requestBuckets(new BucketRange(bucket, bucket + 1), isRequired);
       } else {
-        hashes.forEachLong(ColdLoader.this::startLookup);
+        hashes.forEachLong(hash -> startLookup(hash, /* isBackground= */ true));
       }
     }
   }

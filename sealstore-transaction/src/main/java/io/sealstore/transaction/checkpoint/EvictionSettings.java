@@ -14,4 +14,9 @@ public record EvictionSettings(
   long getMaxSliceBytes() {
     return limitBytes / 8;
   }
+
+  /** Returns the size of the partitions that may stay in a full memory for their purges. */
+  long getMaxDueBytes() {
+    return limitBytes / 8;
+  }
 }

@@ -9,6 +9,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
+import io.sealstore.transaction.checkpoint.ColdLoader.DueLoads;
 import io.sealstore.transaction.store.ColdPartitions;
 import io.sealstore.transaction.store.CorruptRecordException;
 import io.sealstore.transaction.store.EvictionRule;
@@ -73,6 +74,9 @@ final class Evictor {
     /** Returns the offset through which the state has restored or replayed the catalog's files. */
     long getKnownOffset();
 
+    /** Returns whether the reader sends purges at present. No partition waits for one otherwise. */
+    boolean canPurge();
+
     void handleCorruptRecords();
 
     /** See {@link ColdLoader.Listener#handleLostBase}. */
@@ -104,12 +108,19 @@ final class Evictor {
   private final Queue<Integer> scannedBuckets = new ArrayDeque<>();
 
   private final long[] dirtyBytesByBucket = new long[BucketRange.BUCKET_COUNT];
+  private final long[] dueBytesByBucket = new long[BucketRange.BUCKET_COUNT];
   private IntPredicate isBucketLoaded = _ -> true;
   private @Nullable EvictionSweep sweep;
   private Pressure pressure = Pressure.NONE;
   private int nextBucket;
   private long usedBytes;
   private long dirtyBytes;
+
+  /** The size of the clean partitions that the hand has left for their purges. */
+  private long dueBytes;
+
+  private long dueMillis;
+  private DueLoads dueLoads = DueLoads.STARTED;
   private long passFreedBytes;
   private long passStepCount;
   private long nextPassNanos;
@@ -191,9 +202,12 @@ final class Evictor {
             && Math.min(dirtyBytes, logBytes) >= MIN_CHECKPOINT_SHARE * settings.limitBytes());
   }
 
-  /** Returns whether commits wait for a checkpoint. */
+  /** Returns whether commits or purges wait for a checkpoint. */
   boolean isUrgent() {
-    return (usedBytes > settings.limitBytes() && !isStuck && dirtyBytes > 0)
+    boolean lacksMemory =
+        usedBytes > settings.limitBytes()
+            || (dueLoads == DueLoads.LACK_MEMORY && getFreeDueBytes() > getFreeBytes());
+    return (lacksMemory && !isStuck && dirtyBytes > 0)
         || (!hasRoomForWrites() && partitions.getDeferredBytes() > 0);
   }
 
@@ -259,15 +273,17 @@ final class Evictor {
   void continueLoading() {
     if (partitions.getPartitionCount() > 0) {
       loader.loadDeferredWrites();
+      if (dueLoads == DueLoads.LACK_LOOKUPS) {
+        loadDuePartitions();
+      }
     }
   }
 
   /** Must be called regularly, with the log time once it is known. */
   void checkMemory(long logTimeMillis) {
     requestMeasurement();
-    if (partitions.getPartitionCount() > 0 && hasRoomForWrites()) {
-      loader.loadDuePartitions(logTimeMillis + getLeadMillis());
-    }
+    dueMillis = logTimeMillis + getLeadMillis();
+    loadDuePartitions();
     if (dueBuckets.isEmpty() && pressure != Pressure.NONE) {
       startFullPassIfDue();
     }
@@ -278,6 +294,37 @@ final class Evictor {
   void stopEvicting() {
     isStopped = true;
     loader.stopLoading();
+  }
+
+  /** A purge makes its partition dirty, so these loads stay below the limit, and slow no commit. */
+  private void loadDuePartitions() {
+    if (partitions.getPartitionCount() == 0 || !listener.canPurge()) {
+      dueLoads = DueLoads.STARTED;
+      return;
+    }
+    // Unless a checkpoint or a purge will make room, one partition is loaded whatever its size.
+    boolean isIdle =
+        getFreeBytes() > 0 && (pressure != Pressure.HIGH || dueBytes + dirtyBytes == 0);
+    dueLoads =
+        loader.loadDuePartitions(dueMillis, Math.min(getFreeBytes(), getFreeDueBytes()), isIdle);
+  }
+
+  private long getFreeBytes() {
+    return settings.limitBytes() - usedBytes;
+  }
+
+  /** Only at the highest pressure does the hand evict due partitions, and count all of them. */
+  private long getFreeDueBytes() {
+    return settings.getMaxDueBytes() - (pressure == Pressure.HIGH ? dueBytes : 0);
+  }
+
+  private long computeMaxDueBytes(int bucket) {
+    if (!listener.canPurge()) {
+      return 0;
+    }
+    return pressure == Pressure.HIGH
+        ? getFreeDueBytes() + dueBytesByBucket[bucket]
+        : Long.MAX_VALUE;
   }
 
   private double getUsedShare() {
@@ -376,7 +423,7 @@ final class Evictor {
     int bucket = current.getBucket();
     int visitCount = 0;
     if (state.store().getBucketRecordCount(bucket) == 0) {
-      setDirtyBytes(bucket, 0);
+      recordKeptBytes(current);
     } else if (isBucketLoaded.test(bucket)
         && catalog.getCheckpoint(bucket).offset() <= listener.getKnownOffset()
         && !inUse.containsBucket(bucket)
@@ -385,7 +432,7 @@ final class Evictor {
       if (!current.isFinished()) {
         return visitCount;
       }
-      setDirtyBytes(bucket, current.getDirtyBytes());
+      recordKeptBytes(current);
     }
     sweep = null;
     if (!isSweepOutOfTurn) {
@@ -416,9 +463,12 @@ final class Evictor {
     addDueBuckets(range);
   }
 
-  private void setDirtyBytes(int bucket, long sizeBytes) {
-    dirtyBytes += sizeBytes - dirtyBytesByBucket[bucket];
-    dirtyBytesByBucket[bucket] = sizeBytes;
+  private void recordKeptBytes(EvictionSweep finished) {
+    int bucket = finished.getBucket();
+    dirtyBytes += finished.getDirtyBytes() - dirtyBytesByBucket[bucket];
+    dirtyBytesByBucket[bucket] = finished.getDirtyBytes();
+    dueBytes += finished.getDueBytes() - dueBytesByBucket[bucket];
+    dueBytesByBucket[bucket] = finished.getDueBytes();
   }
 
   private int evictPartitions(EvictionSweep current, PartitionsInUse inUse, int maxVisitCount) {
@@ -432,6 +482,7 @@ final class Evictor {
             checkpoint.hasChunks() ? 0 : Position.getSnapshotAt(checkpoint.getStartOffset()),
             /* mayRaiseHorizon= */ pressure == Pressure.HIGH,
             /* minLifetimeMillis= */ 2 * getLeadMillis(),
+            computeMaxDueBytes(current.getBucket()),
             settings.maxPartitionBytes(),
             isInUse);
     long startBytes = usedBytes;
@@ -454,7 +505,8 @@ final class Evictor {
     if (isFullPass && unvisitedBuckets.isEmpty()) {
       // What was written behind the hand is dirty too, although it has not been counted.
       long keptBytes = Math.min(usedBytes, passStartBytes - passFreedBytes);
-      isStuck = keptBytes - dirtyBytes - partitions.getDeferredBytes() > settings.limitBytes();
+      long transientBytes = dirtyBytes + dueBytes + partitions.getDeferredBytes();
+      isStuck = keptBytes - transientBytes > settings.limitBytes();
       boolean isUseful = passFreedBytes > MIN_PASS_SHARE * settings.limitBytes();
       nextPassNanos =
           environment.getNanoTime() + (isUseful ? 0 : (1 + passStepCount) * PAUSE_NANOS_PER_STEP);

@@ -129,7 +129,12 @@ final class FileLoader {
         services
             .fetcher()
             .fetchPartition(
-                layers, partitionHash, store::loadRecord, onFinished, listener::handleMissingFile));
+                layers,
+                partitionHash,
+                /* isQueued= */ true,
+                store::loadRecord,
+                onFinished,
+                listener::handleMissingFile));
   }
 
   /** Starts the next scans, if earlier ones have ended. */

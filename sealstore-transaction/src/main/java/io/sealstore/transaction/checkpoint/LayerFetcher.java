@@ -77,12 +77,14 @@ final class LayerFetcher {
    * Passes the records of one partition to {@code sink}, with their versions as positions.
    *
    * @param layers oldest first
+   * @param isQueued false if the caller bounds its lookups, which then start at once
    * @param onMissing ends the fetch if no storage node returns a file, which a newer checkpoint may
    *     have replaced
    */
   Fetch fetchPartition(
       List<CheckpointFile> layers,
       long partitionHash,
+      boolean isQueued,
       MutationSink sink,
       Runnable onFinished,
       Runnable onMissing) {
@@ -100,8 +102,12 @@ final class LayerFetcher {
             listener,
             onFinished,
             onMissing);
-    waitingLookups.add(fetch);
-    startLookups();
+    if (isQueued) {
+      waitingLookups.add(fetch);
+      startLookups();
+    } else {
+      fetch.readIndexes();
+    }
     return fetch;
   }
 

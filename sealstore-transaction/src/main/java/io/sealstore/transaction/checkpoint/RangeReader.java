@@ -45,31 +45,35 @@ final class RangeReader {
       Read read = waitingReads.remove();
       if (!read.isCancelled().getAsBoolean()) {
         pendingBytes += read.range().sizeBytes();
-        sendRequest(read, new byte[0], /* failureCount= */ 0);
+        sendRequest(read, new byte[0], environment.getNanoTime());
       }
     }
   }
 
-  /** Requests what follows {@code prefix}. A block with a large record takes several requests. */
-  private void sendRequest(Read read, byte[] prefix, int failureCount) {
+  /**
+   * Requests what follows {@code prefix}. A block with a large record takes several requests.
+   *
+   * @param startNanos when these bytes were first requested
+   */
+  private void sendRequest(Read read, byte[] prefix, long startNanos) {
     FileRange range = read.range();
     reader.readRange(
         range.file(),
         range.position() + prefix.length,
         Math.min(range.sizeBytes() - prefix.length, FileMessage.MAX_READ_BYTES),
-        bytes -> handleReply(read, prefix, failureCount, bytes));
+        bytes -> handleReply(read, prefix, startNanos, bytes));
   }
 
-  private void handleReply(Read read, byte[] prefix, int failureCount, byte[] bytes) {
+  private void handleReply(Read read, byte[] prefix, long startNanos, byte[] bytes) {
     if (read.isCancelled().getAsBoolean()) {
       finishRead(read, bytes);
     } else if (prefix.length + bytes.length == read.range().sizeBytes()) {
       finishRead(read, joinBytes(prefix, bytes));
     } else if (bytes.length > 0) {
-      sendRequest(read, joinBytes(prefix, bytes), /* failureCount= */ 0);
-    } else if (failureCount * Timing.RETRY_INTERVAL_NANOS < Timing.MAX_LAG_NANOS) {
+      sendRequest(read, joinBytes(prefix, bytes), environment.getNanoTime());
+    } else if (environment.getNanoTime() - startNanos < Timing.MAX_LAG_NANOS) {
       environment.schedule(
-          Timing.RETRY_INTERVAL_NANOS, () -> sendRequest(read, prefix, failureCount + 1));
+          Timing.RETRY_INTERVAL_NANOS, () -> sendRequest(read, prefix, startNanos));
     } else {
       finishRead(read, bytes);
     }

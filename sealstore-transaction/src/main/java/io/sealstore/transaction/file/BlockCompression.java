@@ -1,5 +1,7 @@
 package io.sealstore.transaction.file;
 
+import static io.sealstore.log.Invariants.createViolation;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -24,8 +26,12 @@ final class BlockCompression {
 
   private BlockCompression() {}
 
-  /** Replaces the contents of {@code frame}. */
+  /** Replaces the contents of {@code frame}. Throws if no reader would accept the block. */
   static void compressBlock(byte[] bytes, int offset, int sizeBytes, ByteArray frame) {
+    if (!isValidSize(sizeBytes)) {
+      throw createViolation(
+          "sizeBytes=%d of a block is not from 1 to %d", sizeBytes, MAX_PLAIN_BYTES);
+    }
     int maxBytes = (int) Zstd.compressBound(sizeBytes);
     frame.size = 0;
     byte[] target = frame.reserveBytes(maxBytes);
@@ -49,7 +55,7 @@ final class BlockCompression {
         Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
       long plainBytes = Zstd.getFrameContentSize(bytes, offset, sizeBytes);
-      if (plainBytes <= 0 || plainBytes > MAX_PLAIN_BYTES) {
+      if (!isValidSize(plainBytes)) {
         throw new MalformedDataException(
             "plainBytes=" + plainBytes + " of a block is not from 1 to " + MAX_PLAIN_BYTES);
       }
@@ -62,5 +68,9 @@ final class BlockCompression {
     } finally {
       DECOMPRESSORS.add(decompressor);
     }
+  }
+
+  private static boolean isValidSize(long plainBytes) {
+    return plainBytes > 0 && plainBytes <= MAX_PLAIN_BYTES;
   }
 }

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.reader;
 
+import static io.sealstore.log.Invariants.createViolation;
+
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
@@ -79,6 +81,15 @@ final class ColdReads {
     listKeys(query).forEach(key -> partitions.addPartition(key.getPartitionHash()));
     if (query.request() instanceof TableScanRequest scan) {
       partitions.addBuckets(new BucketRange(scan.getNextBucket(), query.endBucket()));
+    }
+  }
+
+  /** Throws if an admitted read would find a stored record absent. Runs on the event loop. */
+  static void checkResidency(ShardState state, ReadQuery query) {
+    for (Key key : state.hasAllRecords() ? List.<Key>of() : listKeys(query)) {
+      if (!state.isResident(key.getPartitionHash())) {
+        throw createViolation("partitionHash=%d of a read is not resident", key.getPartitionHash());
+      }
     }
   }
 

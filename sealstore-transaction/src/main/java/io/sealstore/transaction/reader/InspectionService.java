@@ -74,8 +74,10 @@ final class InspectionService {
 
   private void handleOutcomeRequest(Peer peer, OutcomeRequest request) {
     ShardState state = currentState.get();
-    Outcome outcome =
-        Objects.requireNonNullElse(state.getReplayer().findOutcome(request.id()), UNKNOWN_OUTCOME);
+    // Until replay starts, a worker thread may be importing the tables.
+    Outcome found =
+        state.getAppliedOffset() == 0 ? null : state.getReplayer().findOutcome(request.id());
+    Outcome outcome = Objects.requireNonNullElse(found, UNKNOWN_OUTCOME);
     peer.send(new OutcomeReply(request.requestId(), state.getAppliedSnapshot(), outcome));
   }
 

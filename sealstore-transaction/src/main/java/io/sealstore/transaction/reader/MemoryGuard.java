@@ -60,13 +60,12 @@ final class MemoryGuard {
         isStopped = false;
         listener.loadState(trimOffset.getAsLong());
       }
-    } else if (state.getStore().getMemoryBytes() > maxBytes
-        && state.getStore().getRecordCount() > 0) {
+    } else if (state.getMemoryBytes() > maxBytes && state.getStore().getRecordCount() > 0) {
       LOG.error(
           "The reader stops, because its shard needs more than the maxMemoryBytes={} that this machine has for records; it had loaded recordCount={} in memoryBytes={}. Give it more memory or add shards",
           maxBytes,
           state.getStore().getRecordCount(),
-          state.getStore().getMemoryBytes());
+          state.getMemoryBytes());
       isStopped = true;
       stopNanos = nowNanos;
       stopTrimOffset = trimOffset.getAsLong();

@@ -11,6 +11,7 @@ import io.sealstore.transaction.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,10 @@ final class ReadBatch {
 
   int getKeyCount() {
     return keys.size();
+  }
+
+  void forEachRequest(Consumer<Waiter<ReadQuery>> visitor) {
+    waiters.forEach(visitor);
   }
 
   ReadBatch executeRequests(

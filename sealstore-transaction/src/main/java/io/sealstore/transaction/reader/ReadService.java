@@ -287,6 +287,7 @@ final class ReadService {
     if (batch.isEmpty()) {
       return;
     }
+    batch.forEachRequest(waiter -> ColdReads.checkResidency(state, waiter.request));
     RecordStore store = state.getStore();
     store.submitQuery(
         batch.getKeyCount(),
@@ -310,6 +311,9 @@ final class ReadService {
     var round = scheduler.startRound();
     if (round == null) {
       return;
+    }
+    if (!state.hasAllRecords()) {
+      scheduler.forEachRequest(waiter -> ColdReads.checkResidency(state, waiter.request));
     }
     RecordStore store = state.getStore();
     long appliedSnapshot = state.getAppliedSnapshot();

@@ -241,11 +241,7 @@ public final class Reader {
       }
       state.recordServing();
       reads.answerRequests(state);
-      // A deferred write may have renewed a record that looks due, and no conflict would show it.
-      if (context.isPrimary()
-          && state.isLoaded()
-          && !state.getReplayer().isFenced()
-          && !state.isCorrupt()) {
+      if (canPurge()) {
         purges.continuePurges(state);
       }
     } else {
@@ -259,6 +255,15 @@ public final class Reader {
     checkpoints.continueLoading();
     inspections.answerRequests();
     verdictService.answerRequests();
+  }
+
+  /** In a load, a deferred write may have renewed a record that looks due, without a conflict. */
+  private boolean canPurge() {
+    return isServing
+        && context.isPrimary()
+        && state.isLoaded()
+        && !state.getReplayer().isFenced()
+        && !state.isCorrupt();
   }
 
   private void registerGauges(Metrics metrics) {
@@ -391,6 +396,11 @@ public final class Reader {
     @Override
     public void addPartitionsInUse(PartitionsInUse partitions) {
       reads.addPartitionsInUse(partitions);
+    }
+
+    @Override
+    public boolean canPurge() {
+      return Reader.this.canPurge();
     }
 
     @Override

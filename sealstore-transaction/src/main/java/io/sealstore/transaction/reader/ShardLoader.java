@@ -47,7 +47,7 @@ final class ShardLoader {
     if (deferredBytes == 0 || state.getAppliedOffset() == 0) {
       return;
     }
-    long memoryBytes = state.getStore().getMemoryBytes() + deferredBytes;
+    long memoryBytes = state.getMemoryBytes() + deferredBytes;
     if (deferredBytes > settings.memoryLimitBytes() / DEFERRED_MEMORY_DIVISOR
         || memoryBytes > settings.store().maxMemoryBytes().getAsLong()) {
       pausedState = state;

@@ -72,7 +72,12 @@ final class ShardState implements AutoCloseable {
     return partialStore;
   }
 
-  /** Returns the size of the writes that wait for their partitions. */
+  /** Returns the native memory of the store, the evicted partitions and their deferred writes. */
+  long getMemoryBytes() {
+    return store.getMemoryBytes() + coldPartitions.getSizeBytes();
+  }
+
+  /** Returns the size of the writes that wait for a restore to load their partitions. */
   long getDeferredBytes() {
     return partialStore == null ? 0 : partialStore.getDeferredBytes();
   }

@@ -8,6 +8,7 @@ import io.sealstore.transaction.file.VerdictPage.Archive;
 import io.sealstore.transaction.file.VerdictPage.LogMark;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,7 +16,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * batch of plain commits takes no memory, and neither does a range that is archived in the log.
  */
 final class VerdictHistory {
-  private static final int PAGE_ENTRY_COUNT = 256;
+  /** A page is one block of a file, and ends with the entry that reaches this size in the heap. */
+  private static final int PAGE_BYTES = 64 << 10;
 
   private record StoredVerdicts(EntryVerdicts verdicts, int checksum) {}
 
@@ -85,11 +86,15 @@ final class VerdictHistory {
     List<Archive> archived =
         archives.values().stream().filter(archive -> archive.toOffset() > startOffset).toList();
     pages.add(new VerdictPage(firstOffset, startOffset, List.of(), bulk, archived, marks));
-    verdictsByOffset.tailMap(startOffset).values().stream()
-        .map(VerdictHistory::verifyVerdicts)
-        .gather(Gatherers.windowFixed(PAGE_ENTRY_COUNT))
-        .forEach(verdicts ->
-            pages.add(new VerdictPage(firstOffset, startOffset, verdicts, new long[0])));
+    Iterator<StoredVerdicts> remaining = verdictsByOffset.tailMap(startOffset).values().iterator();
+    while (remaining.hasNext()) {
+      List<EntryVerdicts> verdicts = new ArrayList<>();
+      for (long pageBytes = 0; pageBytes < PAGE_BYTES && remaining.hasNext(); ) {
+        verdicts.add(verifyVerdicts(remaining.next()));
+        pageBytes += verdicts.getLast().getHeapBytes();
+      }
+      pages.add(new VerdictPage(firstOffset, startOffset, verdicts, new long[0]));
+    }
     return pages;
   }
 

@@ -77,8 +77,22 @@ final class VerdictService {
 
   private void answerRequest(Waiter<VerdictRequest> waiter) {
     ShardState state = currentState.get();
+    long requestId = waiter.request.requestId();
+    if (state.getAppliedOffset() == 0) {
+      long trimOffset = releases.getTrimOffset();
+      var range = VerdictRange.ofEmpty(waiter.request.fromOffset());
+      waiter.peer.send(
+          new VerdictReply(
+              requestId,
+              readerId,
+              state.getAppliedSnapshot(),
+              /* logTimeMillis= */ 0,
+              trimOffset,
+              trimOffset,
+              range));
+      return; // A worker thread may be importing the tables and the history.
+    }
     if (state.getReplayer().isFenced()) {
-      long requestId = waiter.request.requestId();
       waiter.peer.send(
           new Refusal(requestId, Refusal.Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL));
       return;

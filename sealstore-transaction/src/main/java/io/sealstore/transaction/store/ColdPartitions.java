@@ -64,6 +64,12 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     return partitionCount;
   }
 
+  /** As {@link #getPartitionCount()}, for one bucket. */
+  public int getPartitionCount(int bucket) {
+    EvictedBucket evicted = evictedBuckets[bucket];
+    return evicted == null ? 0 : evicted.getPartitionCount();
+  }
+
   public boolean isResident(long partitionHash) {
     EvictedBucket evicted = evictedBuckets[BucketRange.getBucket(partitionHash)];
     return evicted == null || !evicted.containsHash(partitionHash);
@@ -191,13 +197,21 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     }
   }
 
-  /** Declares that all records of a partition have been loaded. */
-  public void finishPartition(long partitionHash) {
+  public PartitionLoad startLoad(long partitionHash) {
+    return new PartitionLoad(this, partitionHash);
+  }
+
+  /**
+   * Declares that all records of a partition have been loaded, and that they have {@code digest}.
+   */
+  void finishPartition(long partitionHash, long digest) {
     int bucket = BucketRange.getBucket(partitionHash);
     EvictedBucket evicted = evictedBuckets[bucket];
     if (evicted != null && evicted.containsHash(partitionHash)) {
-      evicted.removeHash(partitionHash);
-      evictedBuckets[bucket] = evicted.getPartitionCount() == 0 ? null : evicted;
+      evicted.removePartition(partitionHash, digest);
+      if (evicted.getPartitionCount() == 0) {
+        removeBucket(bucket);
+      }
       partitionCount--;
       applyDeferredWrites(bucket, hash -> hash == partitionHash);
     }
@@ -209,7 +223,7 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     if (evicted != null) {
       partitionCount -= evicted.getPartitionCount();
       evicted.clearHashes();
-      evictedBuckets[bucket] = null;
+      removeBucket(bucket);
       applyDeferredWrites(bucket, _ -> true);
     }
   }
@@ -250,6 +264,12 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     }
   }
 
+  /** Returns the earliest time at which an evicted record of {@code bucket} is due. */
+  public long getDueMillis(int bucket) {
+    EvictedBucket evicted = evictedBuckets[bucket];
+    return evicted == null ? Validity.NEVER : evicted.getMinDueMillis();
+  }
+
   /** As {@link RecordStore#findDueMillis}, for the evicted records and the deferred puts. */
   public long findDueMillis() {
     long dueMillis = Validity.NEVER;
@@ -272,17 +292,23 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     pool.close();
   }
 
-  /** {@code hashes} ascend, and are resident. */
-  void addEvictedHashes(int bucket, LongList hashes) {
-    if (hashes.size > 0) {
-      getEvictedBucket(bucket).addHashes(hashes);
-      partitionCount += hashes.size;
+  /** Takes ascending {@linkplain EvictedBucket#encodeEntry entries} of resident partitions. */
+  void addEvictedEntries(int bucket, LongList entries) {
+    if (entries.size > 0) {
+      getEvictedBucket(bucket).addEntries(entries);
+      partitionCount += entries.size;
     }
   }
 
-  /** Precedes the call of {@link #addEvictedHashes} with {@code partitionHash}. */
+  /** Precedes the call of {@link #addEvictedEntries} with {@code partitionHash}. */
   void addDueTime(long partitionHash, long dueMillis) {
     getEvictedBucket(BucketRange.getBucket(partitionHash)).addDueTime(partitionHash, dueMillis);
+  }
+
+  /** The check precedes every later write and read of the store. */
+  private void removeBucket(int bucket) {
+    evictedBuckets[bucket] = null;
+    store.submitTask(() -> store.getTotals().checkReloadedBucket(bucket));
   }
 
   private EvictedBucket getEvictedBucket(int bucket) {

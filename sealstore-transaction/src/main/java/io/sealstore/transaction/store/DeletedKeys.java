@@ -91,6 +91,7 @@ final class DeletedKeys {
   /** Removes the deletes through {@code snapshot}. It invalidates the offsets of the list. */
   void discardKeys(int bucket, long snapshot) {
     Rows rows = rowsByBucket[bucket];
+    rows.droppedPosition = Math.max(rows.droppedPosition, snapshot);
     int keptBytes = 0;
     for (int offset = 0, endOffset; offset < rows.size; offset = endOffset) {
       endOffset = findRowEnd(rows, offset);
@@ -108,7 +109,7 @@ final class DeletedKeys {
   }
 
   private void dropRows(Rows rows) {
-    rows.droppedPosition = rows.maxPosition;
+    rows.droppedPosition = Math.max(rows.droppedPosition, rows.maxPosition);
     rows.size = 0;
     resizeRows(rows, 0);
   }

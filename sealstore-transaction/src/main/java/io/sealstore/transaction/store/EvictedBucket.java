@@ -1,5 +1,7 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
+
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Validity;
 import java.util.function.LongPredicate;
@@ -7,17 +9,23 @@ import java.util.function.LongPredicate;
 /**
  * The hashes of the evicted partitions of one bucket, in 8 bytes each. The set is exact, so a new
  * partition never needs a lookup. A partition with an expiring record takes 16 bytes more.
+ *
+ * <pre>
+ * entry = 52 bits of the hash without its bucket, 11 bits of the digest of the partition's records
+ * </pre>
  */
 final class EvictedBucket {
   private static final long SUFFIX_MASK = BucketRange.getFirstHash(1) - 1;
+
+  private static final int DIGEST_BITS = Long.numberOfLeadingZeros(SUFFIX_MASK) - 1;
 
   /** Hashes are uniform, so two interpolations end within a few values of the result. */
   private static final int INTERPOLATION_COUNT = 2;
 
   private final long firstHash;
 
-  /** The hashes without their bucket, ascending. */
-  private final NativeLongs suffixes;
+  /** In ascending order. */
+  private final NativeLongs entries;
 
   /** Pairs of a suffix and the earliest expiry time in its partition. */
   private final NativeLongs dueTimes;
@@ -26,12 +34,16 @@ final class EvictedBucket {
 
   EvictedBucket(SlabAllocator allocator, int bucket) {
     this.firstHash = BucketRange.getFirstHash(bucket);
-    this.suffixes = new NativeLongs(allocator);
+    this.entries = new NativeLongs(allocator);
     this.dueTimes = new NativeLongs(allocator);
   }
 
+  static long encodeEntry(long hash, long digest) {
+    return ((hash & SUFFIX_MASK) << DIGEST_BITS) | (digest >>> (Long.SIZE - DIGEST_BITS));
+  }
+
   int getPartitionCount() {
-    return suffixes.getSize();
+    return entries.getSize();
   }
 
   long getMinDueMillis() {
@@ -39,22 +51,22 @@ final class EvictedBucket {
   }
 
   boolean containsHash(long hash) {
-    int index = countSuffixesBelow(hash & SUFFIX_MASK, suffixes.getSize());
-    return index < suffixes.getSize() && suffixes.getValue(index) == (hash & SUFFIX_MASK);
+    int index = countSuffixesBelow(hash & SUFFIX_MASK, entries.getSize());
+    return index < entries.getSize() && getSuffix(index) == (hash & SUFFIX_MASK);
   }
 
-  /** {@code hashes} ascend, and none is in the set. */
-  void addHashes(LongList hashes) {
-    int endIndex = suffixes.getSize();
-    int[] indexes = new int[hashes.size];
-    for (int added = 0; added < hashes.size; added++) {
-      indexes[added] = countSuffixesBelow(hashes.values[added] & SUFFIX_MASK, endIndex);
+  /** {@code newEntries} ascend, and none of their hashes is in the set. */
+  void addEntries(LongList newEntries) {
+    int endIndex = entries.getSize();
+    int[] indexes = new int[newEntries.size];
+    for (int added = 0; added < newEntries.size; added++) {
+      indexes[added] = countSuffixesBelow(newEntries.values[added] >>> DIGEST_BITS, endIndex);
     }
-    suffixes.setSize(endIndex + hashes.size);
-    for (int added = hashes.size - 1; added >= 0; added--) {
+    entries.setSize(endIndex + newEntries.size);
+    for (int added = newEntries.size - 1; added >= 0; added--) {
       int index = indexes[added];
-      suffixes.moveValues(index, index + added + 1, endIndex - index);
-      suffixes.setValue(index + added, hashes.values[added] & SUFFIX_MASK);
+      entries.moveValues(index, index + added + 1, endIndex - index);
+      entries.setValue(index + added, newEntries.values[added]);
       endIndex = index;
     }
   }
@@ -67,9 +79,14 @@ final class EvictedBucket {
     minDueMillis = Math.min(minDueMillis, dueMillis);
   }
 
-  /** {@code hash} must be in the set. */
-  void removeHash(long hash) {
-    suffixes.removeValues(countSuffixesBelow(hash & SUFFIX_MASK, suffixes.getSize()), 1);
+  /** {@code hash} must be in the set, and {@code digest} that of the records that were evicted. */
+  void removePartition(long hash, long digest) {
+    int entryIndex = countSuffixesBelow(hash & SUFFIX_MASK, entries.getSize());
+    if (entries.getValue(entryIndex) != encodeEntry(hash, digest)) {
+      throw createViolation(
+          "the reloaded records of partitionHash=%d differ from the evicted ones", hash);
+    }
+    entries.removeValues(entryIndex, 1);
     minDueMillis = Validity.NEVER;
     for (int index = dueTimes.getSize() - 2; index >= 0; index -= 2) {
       if (dueTimes.getValue(index) == (hash & SUFFIX_MASK)) {
@@ -81,7 +98,7 @@ final class EvictedBucket {
   }
 
   void clearHashes() {
-    suffixes.setSize(0);
+    entries.setSize(0);
     dueTimes.setSize(0);
     minDueMillis = Validity.NEVER;
   }
@@ -108,6 +125,10 @@ final class EvictedBucket {
     }
   }
 
+  private long getSuffix(int index) {
+    return entries.getValue(index) >>> DIGEST_BITS;
+  }
+
   private int countSuffixesBelow(long suffix, int size) {
     if (size == 0) {
       return 0;
@@ -115,13 +136,12 @@ final class EvictedBucket {
     double density = size / (double) SUFFIX_MASK;
     int index = Math.min((int) (suffix * density), size - 1);
     for (int count = 0; count < INTERPOLATION_COUNT; count++) {
-      index =
-          Math.clamp(index + (long) ((suffix - suffixes.getValue(index)) * density), 0, size - 1);
+      index = Math.clamp(index + (long) ((suffix - getSuffix(index)) * density), 0, size - 1);
     }
-    while (index < size && suffixes.getValue(index) < suffix) {
+    while (index < size && getSuffix(index) < suffix) {
       index++;
     }
-    while (index > 0 && suffixes.getValue(index - 1) >= suffix) {
+    while (index > 0 && getSuffix(index - 1) >= suffix) {
       index--;
     }
     return index;

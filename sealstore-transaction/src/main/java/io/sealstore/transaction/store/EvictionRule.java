@@ -7,7 +7,8 @@ import java.util.function.LongPredicate;
  *
  * @param cleanSnapshot the files hold every partition that has had no write after it
  * @param mayRaiseHorizon whether to discard the snapshots that need a partition's old versions
- * @param minLifetimeMillis a partition stays if one of its records expires within this time
+ * @param minLifetimeMillis a partition is <i>due</i> if one of its records expires within this time
+ * @param maxDueBytes a due partition stays for its purge while the sweep has kept less than this
  * @param maxPartitionBytes a larger partition stays, because it is removed and loaded whole
  * @param isInUse tells the hashes of the partitions that stay in any case
  */
@@ -15,5 +16,6 @@ public record EvictionRule(
     long cleanSnapshot,
     boolean mayRaiseHorizon,
     long minLifetimeMillis,
+    long maxDueBytes,
     long maxPartitionBytes,
     LongPredicate isInUse) {}

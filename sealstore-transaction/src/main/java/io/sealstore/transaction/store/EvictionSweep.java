@@ -27,18 +27,21 @@ public final class EvictionSweep {
   private final int bucket;
   private final long lastHash;
   private final LongList blocks = new LongList();
-  private final LongList evictedHashes = new LongList();
+  private final LongList evictedEntries = new LongList();
   private final LongHashSet hashesWithDeletes = new LongHashSet();
   private long nextHash;
   private boolean isFinished;
   private long dirtyBytes;
+  private long dueBytes;
   private int visitCount;
 
   // Of the partition that is being examined.
   private long sizeBytes;
   private long maxVersion;
+  private long evictedDigest;
   private long minExpiryMillis;
   private boolean hasLiveRecord;
+  private boolean isDue;
 
   EvictionSweep(RecordStore store, ColdPartitions partitions, int bucket) {
     this.store = store;
@@ -61,6 +64,11 @@ public final class EvictionSweep {
     return dirtyBytes;
   }
 
+  /** Returns the size of the passed partitions that stay only for their purges. */
+  public long getDueBytes() {
+    return dueBytes;
+  }
+
   /**
    * Examines about {@code maxVisitCount} records, and returns how many.
    *
@@ -75,8 +83,8 @@ public final class EvictionSweep {
         visitBatch(rule, cleanSnapshot, maxVisitCount);
       } while (!isFinished && visitCount < maxVisitCount);
     } finally {
-      partitions.addEvictedHashes(bucket, evictedHashes);
-      evictedHashes.size = 0;
+      partitions.addEvictedEntries(bucket, evictedEntries);
+      evictedEntries.size = 0;
     }
     return visitCount;
   }
@@ -137,6 +145,7 @@ public final class EvictionSweep {
     maxVersion = 0;
     minExpiryMillis = Validity.NEVER;
     hasLiveRecord = false;
+    isDue = false;
     LogTime time = store.getLogTime();
     for (Head head : heads) {
       if (Key.isInSystemTable(head.key().bytes, 0) || !examineHead(head.block(), rule, time)) {
@@ -145,17 +154,20 @@ public final class EvictionSweep {
     }
     if (maxVersion > cleanSnapshot || hashesWithDeletes.contains(hash)) {
       dirtyBytes += sizeBytes;
+    } else if (isDue && dueBytes < rule.maxDueBytes()) {
+      dueBytes += sizeBytes;
     } else if (maxVersion <= store.getHorizon() || rule.mayRaiseHorizon()) {
       store.discardSnapshotsBelow(maxVersion);
+      evictedDigest = 0;
+      heads.forEach(
+          head -> store.getIndex().removeHead(head.block(), head.key(), this::evictRecord));
       // An abandoned load leaves some records of a partition that is still evicted.
       if (hasLiveRecord && partitions.isResident(hash)) {
-        evictedHashes.add(hash);
+        evictedEntries.add(EvictedBucket.encodeEntry(hash, evictedDigest));
         if (minExpiryMillis != Validity.NEVER) {
           partitions.addDueTime(hash, minExpiryMillis);
         }
       }
-      heads.forEach(
-          head -> store.getIndex().removeHead(head.block(), head.key(), this::evictRecord));
     }
   }
 
@@ -163,7 +175,7 @@ public final class EvictionSweep {
     RecordChecksums.verifyHeader(record, key);
     visitCount++;
     if (!Records.isTombstone(record)) {
-      store.getTotals().evictRecord(key, record);
+      evictedDigest += store.getTotals().evictRecord(key, record);
       store.getExpiries().removeRecord(key, record);
     }
   }
@@ -192,11 +204,11 @@ public final class EvictionSweep {
       hasLiveRecord = true;
       if (Records.hasExpiry(record)) {
         long expiryMillis = Records.getExpiryMillis(record);
-        if (time.mayHaveExpired(
-            Records.getVersion(record), expiryMillis - rule.minLifetimeMillis())) {
-          return false;
-        }
-        minExpiryMillis = Math.min(minExpiryMillis, expiryMillis);
+        long version = Records.getVersion(record);
+        isDue |= time.mayHaveExpired(version, expiryMillis - rule.minLifetimeMillis());
+        // A reset of log time ends records whose expiry time is above the new time.
+        long maxMillis = time.mayHaveExpired(version, expiryMillis) ? time.millis() : expiryMillis;
+        minExpiryMillis = Math.min(minExpiryMillis, Math.min(expiryMillis, maxMillis));
       }
     }
     return sizeBytes <= rule.maxPartitionBytes();

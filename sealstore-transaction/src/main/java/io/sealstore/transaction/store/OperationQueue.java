@@ -1,5 +1,7 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
+
 import io.sealstore.protocol.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class OperationQueue {
   private record Operation(int recordCount, Runnable task) {}
 
+  private final Thread owner = Thread.currentThread();
   private final Worker worker;
   private final int workerRecordCount;
   private final int maxBacklogRecordCount;
@@ -51,6 +54,7 @@ final class OperationQueue {
 
   /** Submits {@code task}, which reads or writes about {@code recordCount} records. */
   void submitOperation(int recordCount, Runnable task) {
+    checkOwner();
     hasOperations = true;
     long backlog = addOperation(new Operation(1 + recordCount, task));
     if (backlog >= maxBacklogRecordCount) {
@@ -67,6 +71,7 @@ final class OperationQueue {
 
   /** Returns once all operations have run, after which none runs until the next submission. */
   void waitForOperations() {
+    checkOwner();
     if (hasOperations) {
       executionLock.lock();
       try {
@@ -106,6 +111,12 @@ final class OperationQueue {
       callbacks.clear();
     } finally {
       executionLock.unlock();
+    }
+  }
+
+  private void checkOwner() {
+    if (!owner.equals(Thread.currentThread())) {
+      throw createViolation("thread=%s uses the store of thread=%s", Thread.currentThread(), owner);
     }
   }
 

@@ -78,18 +78,28 @@ final class RecordTotals {
   }
 
   /**
-   * Notes that {@code record} leaves the memory. It verifies the record, which the files replace.
+   * Notes that {@code record} leaves the memory, and returns its digest. It verifies the record,
+   * which the files replace.
    */
-  void evictRecord(KeySlice key, long record) {
+  long evictRecord(KeySlice key, long record) {
     copyValue(record, Records.getValueSize(record));
     long valueHash = RecordChecksums.verifyValue(record, valueBuffer, 0);
-    addEvictedDigest(
-        key,
-        hashRecord(key, Records.getVersion(record), valueHash, Records.getExpiryMillis(record)));
+    long recordDigest =
+        hashRecord(key, Records.getVersion(record), valueHash, Records.getExpiryMillis(record));
+    addEvictedDigest(key, recordDigest);
+    return recordDigest;
   }
 
   void reloadRecord(KeySlice key, long version, long valueHash, long expiryMillis) {
     addEvictedDigest(key, -hashRecord(key, version, valueHash, expiryMillis));
+  }
+
+  /** Throws unless exactly the evicted records of {@code bucket} have returned. */
+  void checkReloadedBucket(int bucket) {
+    if (evictedDigests[bucket] != 0) {
+      throw createViolation(
+          "the reloaded records of bucket=%d differ from the evicted ones", bucket);
+    }
   }
 
   long[] listEvictedDigests(BucketRange buckets) {

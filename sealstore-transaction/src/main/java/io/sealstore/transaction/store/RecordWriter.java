@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
 import static io.sealstore.protocol.transaction.Mutation.NO_EXPIRY;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
@@ -97,12 +98,28 @@ final class RecordWriter {
   }
 
   private void applyWrite(Write write, long record) {
+    if (write.kind == Kind.RELOAD) {
+      checkReloadedVersion(write.position, record);
+    }
     if (write.kind == Kind.DELETE || write.kind == Kind.PURGE) {
       applyDelete(write, record);
     } else if (write.kind != Kind.RELOAD || record == NULL) {
       applyPut(write, record);
     }
     undoLog.enforceSizeBound();
+  }
+
+  /** Eviction raises the horizon to the newest version, and a repeated load brings the same one. */
+  private void checkReloadedVersion(long version, long record) {
+    if (version > undoLog.getHorizon()) {
+      throw createViolation(
+          "reloaded version=%d is above horizon=%d", version, undoLog.getHorizon());
+    }
+    if (record != NULL && Records.getVersion(record) != version) {
+      throw createViolation(
+          "reloaded version=%d differs from the stored version=%d",
+          version, Records.getVersion(record));
+    }
   }
 
   private void applyDelete(Write write, long record) {

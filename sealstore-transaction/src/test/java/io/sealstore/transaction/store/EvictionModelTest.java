@@ -163,6 +163,66 @@ class EvictionModelTest {
   }
 
   @Test
+  void rejectsLoadWithoutRecords() {
+    putAndCopyAllPartitions();
+    evictPartitions(/* mayRaiseHorizon= */ true);
+
+    assertThatThrownBy(() -> loadPartition(PARTITIONS.getFirst().getPartitionHash()))
+        .hasMessageContaining("the files have no record");
+    assertThat(partitions.isResident(PARTITIONS.getFirst().getPartitionHash())).isFalse();
+  }
+
+  @Test
+  void rejectsLoadOfOtherValue() {
+    putAndCopyAllPartitions();
+    evictPartitions(/* mayRaiseHorizon= */ true);
+    Key key = PARTITIONS.getFirst();
+    files.put(key, new FileRecord(Position.pack(offset, 0), new byte[1], Mutation.NO_EXPIRY));
+
+    assertThatThrownBy(() -> loadPartition(key.getPartitionHash()))
+        .hasMessageContaining("differ from the evicted ones");
+    assertThat(partitions.isResident(key.getPartitionHash())).isFalse();
+  }
+
+  @Test
+  void rejectsLoadOfLaterVersion() {
+    putAndCopyAllPartitions();
+    evictPartitions(/* mayRaiseHorizon= */ true);
+    files.put(
+        PARTITIONS.getFirst(),
+        new FileRecord(Position.pack(offset + 1, 0), new byte[1], Mutation.NO_EXPIRY));
+
+    assertThatThrownBy(
+            () -> {
+              loadRecords(_ -> true);
+              store.flushWrites();
+            })
+        .hasMessageContaining("is above horizon");
+  }
+
+  @Test
+  void rejectsScanThatLacksRecords() {
+    putAndCopyAllPartitions();
+    evictPartitions(/* mayRaiseHorizon= */ true);
+
+    assertThatThrownBy(
+            () -> {
+              loadAllBuckets();
+              store.flushWrites();
+            })
+        .hasMessageContaining("differ from the evicted ones");
+  }
+
+  @Test
+  void lacksDeletedKeysBelowDiscardedSnapshot() {
+    putAndCopyAllPartitions();
+    store.discardDeletedKeys(BUCKETS, fileSnapshot);
+
+    assertThat(store.hasDeletedKeys(BUCKETS, fileSnapshot)).isTrue();
+    assertThat(store.hasDeletedKeys(BUCKETS, fileSnapshot - 1)).isFalse();
+  }
+
+  @Test
   void findsEachOfManyEvictedHashes() {
     try (var pool = new PagePool(SETTINGS)) {
       var evicted = new EvictedBucket(new SlabAllocator(pool), BUCKET);
@@ -179,11 +239,11 @@ class EvictionModelTest {
         var added = new LongList();
         Arrays.stream(candidates)
             .filter(hash -> random.nextInt(4) == 0 && expected.add(hash))
-            .forEach(added::add);
-        evicted.addHashes(added);
+            .forEach(hash -> added.add(EvictedBucket.encodeEntry(hash, /* digest= */ 31 * hash)));
+        evicted.addEntries(added);
         Arrays.stream(candidates)
             .filter(hash -> random.nextInt(4) == 0 && expected.remove(hash))
-            .forEach(evicted::removeHash);
+            .forEach(hash -> evicted.removePartition(hash, /* digest= */ 31 * hash));
 
         assertThat(Arrays.stream(candidates).filter(evicted::containsHash).toArray())
             .isEqualTo(Arrays.stream(candidates).filter(expected::contains).toArray());
@@ -304,7 +364,10 @@ class EvictionModelTest {
   }
 
   private void evictPartitions(boolean mayRaiseHorizon) {
-    var rule = new EvictionRule(fileSnapshot, mayRaiseHorizon, LEAD_MILLIS, 1 << 20, _ -> false);
+    long maxDueBytes = random.nextInt(3) * 200L;
+    var rule =
+        new EvictionRule(
+            fileSnapshot, mayRaiseHorizon, LEAD_MILLIS, maxDueBytes, 1 << 20, _ -> false);
     for (int bucket = BUCKETS.from(); bucket < BUCKETS.to(); bucket++) {
       for (EvictionSweep sweep = partitions.openSweep(bucket); !sweep.isFinished(); ) {
         var _ = sweep.evictPartitions(rule, random.nextInt(1, 50));
@@ -313,16 +376,23 @@ class EvictionModelTest {
   }
 
   private void loadRecords(Predicate<Key> filter) {
+    loadRecords(filter, partitions::loadRecord);
+  }
+
+  private void loadRecords(Predicate<Key> filter, MutationSink sink) {
     files.forEach((key, record) -> {
       if (filter.test(key)) {
-        emitRecord(partitions::loadRecord, key, record, record.value().length);
+        emitRecord(sink, key, record, record.value().length);
       }
     });
   }
 
   private void loadPartition(long hash) {
-    loadRecords(key -> key.getPartitionHash() == hash);
-    partitions.finishPartition(hash);
+    if (!partitions.isResident(hash)) {
+      PartitionLoad load = partitions.startLoad(hash);
+      loadRecords(key -> key.getPartitionHash() == hash, load::loadRecord);
+      load.finishLoad();
+    }
   }
 
   private void loadDeferredWrites() {
