@@ -1,14 +1,15 @@
 /*
  * Rule 9: calls with one idempotency key in different clients. A commit requires that the key's
- * record is absent and was not written since its origin position, and can arrive after its caller
- * has given up. An entry holds one record. The key can be deleted or expire, and the reader can
+ * record is absent and was not written since its call's start, and can arrive at any time. Only a
+ * first attempt may name an older position.
+ * An entry holds one record. The key can be deleted or expire, and the reader can
  * discard its tombstone.
  */
 #include "promises.pml"
 
 #define CALL_COUNT 3
 
-hidden byte refusal_is_final; /* no call that was abandoned before a refused one began commits later */
+hidden byte refusal_is_final; /* no call that started before a refused one commits later */
 hidden byte key_commits_once; /* until its deletion */
 
 byte endPosition;
@@ -17,7 +18,7 @@ byte horizonPosition;
 bool isKeyUsed;
 
 /* Used only by the properties. The masks have one bit for each call. */
-byte abandonedMask;
+byte startedMask;
 byte refusedMask;
 bool hasCommit;
 
@@ -35,22 +36,18 @@ inline write_key(isUsed) {
   isKeyUsed = isUsed
 }
 
-inline may_abandon_call() {
-  if :: abandonedMask = abandonedMask | (1 << _pid) :: skip fi
-}
-
 active [CALL_COUNT] proctype call() {
-  byte earlierMask, originPosition;
-  bool hasFixedId;
+  byte earlierMask, startPosition, originPosition;
   atomic {
-    earlierMask = abandonedMask;
-    originPosition = endPosition;
-    if :: hasFixedId = true :: skip fi
+    earlierMask = startedMask;
+    startedMask = startedMask | (1 << _pid);
+    startPosition = endPosition;
+    if :: originPosition = startPosition :: skip fi
   }
 attempt:
   if
-  :: may_abandon_call();
-     atomic {
+  :: atomic {
+       skip;
        if
        :: IS_ABSENT_SINCE(originPosition) ->
          CHECK(refusal_is_final, (refusedMask & (1 << _pid)) == 0);
@@ -59,13 +56,11 @@ attempt:
          write_key(true)
        :: else ->
          if
-#ifdef MUTANT_RULE_9_FIXED_ID_PASSES_LATER_FENCE
-         :: !isKeyUsed && (hasFixedId || (abandonedMask & (1 << _pid)) == 0) ->
+#ifdef MUTANT_RULE_9_RUNNING_CALL_PASSES_FENCE
+         :: !isKeyUsed && originPosition != endPosition -> originPosition = endPosition; goto attempt
 #else
-         :: !isKeyUsed && !hasFixedId && (abandonedMask & (1 << _pid)) == 0 ->
+         :: !isKeyUsed && originPosition != startPosition -> originPosition = startPosition; goto attempt
 #endif
-           originPosition = endPosition;
-           goto attempt
          :: else
          fi
        fi
@@ -76,7 +71,7 @@ attempt:
 #ifndef MUTANT_RULE_9_BLIND_FENCE
        :: isKeyUsed -> goto finished
 #endif
-       :: !isKeyUsed && writePosition > originPosition
+       :: !isKeyUsed && writePosition > startPosition
        :: else ->
 #ifdef MUTANT_RULE_9_REFUSAL_WITHOUT_FENCE
          skip

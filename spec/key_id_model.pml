@@ -5,26 +5,35 @@
  */
 #include "promises.pml"
 
+#ifdef WITH_CALL_WITHOUT_ID
+#define CALL_COUNT 1
+#else
 #define CALL_COUNT 3
+#endif
 #define LIFETIME 2
 #define END 4
 
 hidden byte denial_is_true;
 hidden byte denial_is_final;
+hidden byte forgotten_is_final; /* until another request uses the key */
 hidden byte names_own_request;
 hidden byte repeat_applies_once;
 
 byte endPosition, logTime, writePosition, version, expiry;
+bool hasStoredFence;
 #define IS_USED (version != 0 && expiry > logTime)
 
 /* Used only by the properties. The masks have one bit for each call. */
 byte firstVersion, abandonedMask, deniedMask;
+bool isForgotten;
 
 inline commit_key() {
   endPosition++;
   writePosition = endPosition;
   version = endPosition;
   expiry = logTime + LIFETIME;
+  hasStoredFence = false;
+  isForgotten = false;
   if :: firstVersion == 0 -> firstVersion = version :: else fi
 }
 
@@ -48,6 +57,18 @@ active [CALL_COUNT] proctype call() {
      }
   od
 }
+
+#ifdef WITH_CALL_WITHOUT_ID
+/* It gets its origin position when it arrives, so only a record stops it. */
+active proctype call_without_id() {
+  atomic {
+    if
+    :: !IS_USED && !hasStoredFence -> CHECK(forgotten_is_final, !isForgotten); commit_key()
+    :: else
+    fi
+  }
+}
+#endif
 
 active proctype close_and_repeat() {
   byte snapshot, foundVersion, coveredMask, limit = LIFETIME;
@@ -105,6 +126,10 @@ forgotten:
     :: else -> endPosition++; writePosition = endPosition
     fi;
 #endif
+#ifndef MUTANT_RULE_9_FORGETS_WITHOUT_STORED_FENCE
+    hasStoredFence = true;
+#endif
+    isForgotten = true;
     deniedMask = coveredMask
   }
 finished:
