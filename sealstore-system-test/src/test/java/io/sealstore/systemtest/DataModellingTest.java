@@ -69,9 +69,9 @@ class DataModellingTest {
             // A delayed commit of the refused order has read the same records as this transaction.
             String refusedId = orderIds.get(4);
             Transaction delayed = client.beginTransaction();
-            delayed.get(Key.of("order", refusedId));
+            delayed.get(Key.of("order", refusedId, SECTION));
             delayed.getAll(listKeys("hold", SECTION, seatsByOrder.get(refusedId)));
-            delayed.put(Key.of("order", refusedId), encodeText("late"));
+            delayed.put(Key.of("order", refusedId, SECTION), encodeText("late"));
             System.out.println(purchaseSeats(client, EVENT, SECTION, seatsByOrder.get(refusedId), refusedId, "ada"));
             client.commitConditionally(Map.of(), refund -> refund.addToCounter(Key.of("purchased", EVENT, "ada"), -2, 0));
             try {
@@ -86,6 +86,32 @@ class DataModellingTest {
             List<String> orders = listRecentOrders(client, "ada", 10);
             String lastSeats = String.join(",", seatsByOrder.get(orderIds.get(2)));
             System.out.println("orders=" + orders.size() + " isNewestFirst=" + orders.get(0).endsWith(lastSeats));
+            buyInTwoSections(client);
+          }
+        }
+
+        static void buyInTwoSections(SealstoreClient client) throws Exception {
+          List<String> sections = List.of("recipes/section-B", "recipes/section-C");
+          List<String> seats = List.of("row-01/seat-01"), otherSeats = List.of("row-01/seat-02");
+          for (String section : sections) {
+            client.runTransaction(tx -> {
+              tx.put(Key.of("seat", section, seats.get(0)), encodeText("free"));
+              tx.put(Key.of("seat", section, otherSeats.get(0)), encodeText("free"));
+              return holdSeats(tx, section, seats, "recipes-z", Duration.ofMillis(1));
+            });
+            while (readSeatMap(client, section).size() < 2) {
+              Thread.sleep(10);
+            }
+            System.out.print(purchaseSeats(client, EVENT, section, seats, "recipes-z", "bob") + " ");
+            client.runTransaction(tx -> holdSeats(tx, section, seats, "recipes-z", HOUR));
+            System.out.print(purchaseSeats(client, EVENT, section, seats, "recipes-z", "bob") + " ");
+            System.out.print(decodeText(client.runReadOnly(tx -> tx.get(Key.of("seat", section, seats.get(0)))).value().get()));
+            System.out.println(" " + client.runTransaction(tx -> holdSeats(tx, section, otherSeats, "recipes-z", HOUR)).value());
+          }
+          try {
+            purchaseSeats(client, EVENT, sections.get(0), otherSeats, "recipes-z", "bob");
+          } catch (IllegalStateException e) {
+            System.out.println("other seats are refused; orders=" + listRecentOrders(client, "bob", 10).size());
           }
         }
 
@@ -118,6 +144,9 @@ class DataModellingTest {
             "CONFLICT",
             "LIMIT_EXCEEDED",
             "isAscii=true",
-            "orders=3 isNewestFirst=true");
+            "orders=3 isNewestFirst=true",
+            "HOLD_EXPIRED SOLD sold:recipes-z false",
+            "HOLD_EXPIRED SOLD sold:recipes-z false",
+            "other seats are refused; orders=2");
   }
 }
