@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Functions run, and futures complete, on the connection's {@linkplain
  * ClientConnection#getEventLoop event loop}, so neither they nor their dependent stages may block.
- * A call from that event loop does not change threads. Cancelling a future does not stop its
- * transaction.
+ * A call from that event loop does not change threads. A call whose future the caller has completed
+ * or cancelled starts no further commit, and its outcome is unknown.
  */
 public interface AsyncSealstoreClient {
   /** Calls {@link #runTransaction(TransactionOptions, Function)} with the default options. */

@@ -65,8 +65,7 @@ public final class NamedFeed {
    * Raises the stored position to {@code position}, unless it is higher, and returns it. That does
    * not affect which page this object reads next.
    *
-   * @throws NotAppliedException if it is not confirmed. It may have been stored nevertheless, and
-   *     can be repeated.
+   * @throws OutcomeUnknownException if it may have been stored, or still may. Repeat it.
    */
   public Position acknowledge(Position position) {
     return awaitCall(() -> client.acknowledgeFeed(options, definition, position)).position();

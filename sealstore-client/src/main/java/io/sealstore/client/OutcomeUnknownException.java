@@ -19,13 +19,20 @@ public final class OutcomeUnknownException extends SealstoreException {
 
   /** Creates an exception with the given result of {@link #isForgotten}. */
   public OutcomeUnknownException(String transactionId, String detail, boolean isForgotten) {
-    super("the outcome of transactionId=" + transactionId + " is unknown: " + detail);
+    super(
+        "the outcome"
+            + (transactionId.isEmpty() ? "" : " of transactionId=" + transactionId)
+            + " is unknown: "
+            + detail);
     this.transactionId = transactionId;
     this.detail = detail;
     this.isForgotten = isForgotten;
   }
 
-  /** Returns the printable id that any client can pass to {@code resolveOutcome}. */
+  /**
+   * Returns the printable id that any client can pass to {@code resolveOutcome}. That of a feed's
+   * acknowledgement is empty.
+   */
   public String getTransactionId() {
     return transactionId;
   }

@@ -73,6 +73,8 @@ public interface SnapshotClient {
    * Commits conditionally, where {@code reads} say that the reads of an attempt are unchanged.
    * Another attempt can follow if they fail, so that stores no refusal for an idempotency key.
    *
+   * @param firstTransactionId the id with which the call began, if its caller retries lost attempts
+   *     and closes the key itself. Another call's refusal after it gives {@code ALREADY_REFUSED}.
    * @param readLogId the log of the attempt's snapshot, or 0 for the current one. With a log,
    *     another's reservation of a read key fails the commit at once, as a conflict whose retry has
    *     the cause {@code RESERVED}.
@@ -81,6 +83,7 @@ public interface SnapshotClient {
   CompletableFuture<TransactionResult<@Nullable Void>> commitAttempt(
       TransactionOptions options,
       @Nullable String transactionId,
+      @Nullable String firstTransactionId,
       long readLogId,
       long reservationId,
       List<Precondition> reads,

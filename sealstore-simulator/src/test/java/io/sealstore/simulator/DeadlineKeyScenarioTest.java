@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -176,6 +177,7 @@ class DeadlineKeyScenarioTest {
                 .commitAttempt(
                     options,
                     /* transactionId= */ null,
+                    /* firstTransactionId= */ null,
                     first.getLogId(),
                     Contention.NO_RESERVATION,
                     List.of(Precondition.ofUnchangedKey(SEAT, snapshot)),
@@ -231,6 +233,83 @@ class DeadlineKeyScenarioTest {
     assertThat(countSales()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsNoDelayedCallWithoutIdOfForgottenRequest(boolean isLookup) {
+    IdempotencyKey key =
+        IdempotencyKey.of("payment").withLifetime(Duration.ofSeconds(5)).withoutRepeatTracking();
+    String keyId = cluster.waitForResult(first.createKeyId(options.withIdempotencyKey(key)));
+    cluster.runFor(Duration.ofSeconds(7));
+    CompletableFuture<?> repeat =
+        isLookup
+            ? second.resolveOutcome(options, keyId)
+            : sellWithNewId(options.withIdempotencyKey(key.withKeyId(keyId)));
+    assertThat(awaitUnknown(repeat).isForgotten()).isTrue();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    // The HTTP service starts the call only when it reads the delayed request.
+    var firstCall =
+        sellTicket(
+            first, options.withIdempotencyKey(key.withStoredRefusal()), /* isConditional= */ true);
+
+    assertThat(awaitUnknown(firstCall).isForgotten()).isTrue();
+    assertThat(countSales()).isZero();
+    assertThat(cluster.waitForResult(sellWithNewId(options.withIdempotencyKey(key))).kind())
+        .isEqualTo(Kind.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsNoRefusalByOutcomeWithEarlierDeadline(boolean isOtherRequest) {
+    IdempotencyKey earlierKey =
+        IdempotencyKey.of("payment")
+            .withFingerprint(isOtherRequest ? "2 tickets" : "1 ticket")
+            .withDeadline(getKey(createOptions(Duration.ofSeconds(5))).deadline().orElseThrow());
+    cluster.waitForResult(
+        first.runTransaction(options.withIdempotencyKey(earlierKey), _ -> completedFuture(false)));
+
+    var unknown = awaitUnknown(sellTicket(second, options, /* isConditional= */ true));
+    awaitUnknown(sellTicket(second, options, /* isConditional= */ false));
+    awaitUnknown(second.runTransaction(options, _ -> completedFuture(false)));
+    awaitUnknown(second.resolveOutcome(options, unknown.getTransactionId()));
+
+    cluster.runFor(Duration.ofSeconds(7));
+    assertThat(cluster.waitForResult(second.resolveOutcome(options, unknown.getTransactionId())))
+        .isEmpty();
+  }
+
+  @Test
+  void refusesRequestThatHasUsedIdOfOtherRequest() {
+    String id = cluster.waitForResult(first.createTransactionId(TransactionOptions.DEFAULT));
+    cluster.waitForResult(
+        first.commitConditionally(
+            TransactionOptions.DEFAULT, id, List.of(), writes -> writes.put(SEAT, SOLD_OUT)));
+
+    var call = second.commitConditionally(options, id, List.of(), DeadlineKeyScenarioTest::addSale);
+
+    assertThat(awaitFailure(call)).hasMessageContaining("IDEMPOTENCY_KEY_REUSED");
+    assertThat(awaitFailure(sellTicket(first, options, /* isConditional= */ true)))
+        .hasMessageContaining("ALREADY_REFUSED");
+  }
+
+  @Test
+  void checksDistantDeadlineOfForwardedRequestByTimeOfLog() {
+    TransactionOptions forwardedOptions =
+        options.withIdempotencyKey(getKey(options).withoutRepeatTracking());
+    TransactionOptions distantOptions =
+        options.withIdempotencyKey(
+            getKey(createOptions(Duration.ofDays(366))).withoutRepeatTracking());
+    assertThat(awaitFailure(sellTicket(first, distantOptions, /* isConditional= */ true)))
+        .hasMessageContaining("more than 365 days ahead");
+
+    cluster.getNetwork().getHost(firstClient.getId()).setWallClockError(Duration.ofDays(-400));
+
+    for (Kind kind : List.of(Kind.COMMITTED, Kind.DUPLICATE)) {
+      var call = sellTicket(first, forwardedOptions, /* isConditional= */ true);
+      assertThat(cluster.waitForResult(call).kind()).isEqualTo(kind);
+    }
+  }
+
   @Test
   void rejectsDistantDeadline() {
     assertThatThrownBy(
@@ -241,6 +320,16 @@ class DeadlineKeyScenarioTest {
             () -> IdempotencyKey.of("payment").withDeadline(Instant.ofEpochMilli(600_000)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("deadline=1970");
+  }
+
+  private static IdempotencyKey getKey(TransactionOptions options) {
+    return requireNonNull(options.idempotencyKey());
+  }
+
+  private CompletableFuture<? extends TransactionResult<?>> sellWithNewId(
+      TransactionOptions options) {
+    String id = cluster.waitForResult(second.createTransactionId(TransactionOptions.DEFAULT));
+    return second.commitConditionally(options, id, List.of(), DeadlineKeyScenarioTest::addSale);
   }
 
   private TransactionOptions createOptions(Duration timeToDeadline) {

@@ -15,6 +15,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
@@ -51,6 +52,10 @@ class RepeatScenarioTest {
       TransactionOptions.DEFAULT.withIdempotencyKey(KEY);
   private static final TransactionOptions SHORT_OPTIONS =
       OPTIONS.withTimeout(Duration.ofMillis(100));
+
+  /** A fence is no refusal of such a call, as with a deadline. */
+  private static final TransactionOptions STORING_OPTIONS =
+      OPTIONS.withIdempotencyKey(KEY.withStoredRefusal());
 
   /** How a call ends without a commit. */
   enum Refusal {
@@ -202,8 +207,75 @@ class RepeatScenarioTest {
   }
 
   @Test
-  void commitsOnlyAttemptAlthoughFenceFollowsItsReads() {
-    var call = sellAfter(() -> refuseCall(Refusal.NO_WRITES));
+  void refusesOnlyAttemptAfterFenceThatFollowsItsReads() {
+    var call = sellAfter(OPTIONS, () -> refuseCall(Refusal.NO_WRITES));
+
+    assertThat(awaitFailure(call)).hasMessageContaining("ALREADY_REFUSED");
+    assertThat(countSales()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesRunningCallsThatPrecedeRefusal(Refusal refusal) {
+    putSeat();
+    var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    MessageRule commits = holdCommitsOfFirstClient();
+    var slowStage = new CompletableFuture<Boolean>();
+    var calls =
+        List.of(
+            sellConditionally(first, OPTIONS),
+            sellInFunction(first, OPTIONS),
+            first.runTransaction(OPTIONS, tx -> slowStage.thenRun(() -> addSale(tx))));
+    cluster.waitUntil(() -> commits.getHeldMessages().size() == 2, OPTIONS.timeout());
+    cluster.runFor(Duration.ofMillis(50));
+
+    refuseCall(refusal);
+    commits.releaseMessages();
+    slowStage.complete(true);
+
+    for (var call : calls) {
+      assertThat(awaitFailure(call)).hasMessageContaining("ALREADY_REFUSED");
+    }
+    assertThat(countSales()).isZero();
+  }
+
+  @Test
+  void commitsConditionallyFromOriginThatPrecedesEarlierRefusal() {
+    var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    refuseCall(Refusal.NO_WRITES);
+
+    assertThat(awaitKind(sellConditionally(first, OPTIONS))).isEqualTo(Kind.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesLaterAttemptOfCallerOnlyAfterRefusal(boolean isRefused) {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    assertThat(awaitFailure(commitAttempt(firstId, firstId, Precondition.ofPresence(SEAT))))
+        .hasMessageContaining("CONDITION_FAILED");
+    if (isRefused) {
+      refuseCall(Refusal.NO_WRITES);
+    }
+    String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+
+    var _ = awaitFailure(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT)));
+
+    assertThat(countSales()).isEqualTo(isRefused ? 0 : 1);
+  }
+
+  @Test
+  void resolvesCommitOfConcurrentCallByIdOfFirstCall() {
+    var _ = holdCommitsOfFirstClient();
+    var unknown = (OutcomeUnknownException) awaitFailure(sellConditionally(first, SHORT_OPTIONS));
+    var commit = cluster.waitForResult(sellConditionally(second, OPTIONS));
+
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, unknown.getTransactionId())))
+        .contains(commit.position());
+  }
+
+  @Test
+  void commitsOnlyAttemptAlthoughFenceFollowsItsReadsIfKeyStoresRefusal() {
+    var call = sellAfter(STORING_OPTIONS, () -> refuseCall(Refusal.NO_WRITES));
 
     assertThat(awaitKind(call)).isEqualTo(Kind.COMMITTED);
   }
@@ -211,10 +283,12 @@ class RepeatScenarioTest {
   @Test
   void namesKeyOfConflictThatFollowsFence() {
     var call =
-        sellAfter(() -> {
-          putSeat();
-          refuseCall(Refusal.NO_WRITES);
-        });
+        sellAfter(
+            OPTIONS,
+            () -> {
+              putSeat();
+              refuseCall(Refusal.NO_WRITES);
+            });
 
     assertThat(awaitFailure(call)).hasMessageContaining("reason=CONFLICT, key=" + SEAT);
   }
@@ -222,19 +296,21 @@ class RepeatScenarioTest {
   @Test
   void reportsDuplicateToOnlyAttemptIfCommitFollowsFence() {
     var call =
-        sellAfter(() -> {
-          refuseCall(Refusal.NO_WRITES);
-          var _ = awaitKind(sellInFunction(second, OPTIONS));
-        });
+        sellAfter(
+            OPTIONS,
+            () -> {
+              refuseCall(Refusal.NO_WRITES);
+              var _ = awaitKind(sellInFunction(second, OPTIONS));
+            });
 
     assertThat(awaitKind(call)).isEqualTo(Kind.DUPLICATE);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void commitsOnlyAttemptWhileOtherClientsPollKey(boolean isConditional) {
+  void commitsOnlyAttemptWithStoredRefusalWhileOtherClientsPollKey(boolean isConditional) {
     startPollers();
-    TransactionOptions options = OPTIONS.withMaxAttemptCount(1);
+    TransactionOptions options = STORING_OPTIONS.withMaxAttemptCount(1);
     var call = isConditional ? sellConditionally(first, options) : sellInFunction(first, options);
 
     assertThat(awaitKind(call)).isEqualTo(Kind.COMMITTED);
@@ -374,7 +450,7 @@ class RepeatScenarioTest {
     assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("CANCELLED");
   }
 
-  /** Like the Python client, the writer takes a turn and then fetches an id for each attempt. */
+  /** The writer takes a turn and then fetches an id for each attempt. */
   @Test
   void commitsWithIdInTurnWhileOtherClientsPollKey() {
     startPollers();
@@ -453,11 +529,12 @@ class RepeatScenarioTest {
   }
 
   /** Runs {@code interference} between the reads and the commit of a call's only attempt. */
-  private CompletableFuture<TransactionResult<Boolean>> sellAfter(Runnable interference) {
+  private CompletableFuture<TransactionResult<Boolean>> sellAfter(
+      TransactionOptions options, Runnable interference) {
     MessageRule commits = holdCommitsOfFirstClient();
     var call =
         first.runTransaction(
-            OPTIONS.withMaxAttemptCount(1),
+            options.withMaxAttemptCount(1),
             tx ->
                 tx.get(SEAT)
                     .thenApply(_ -> {
@@ -470,7 +547,22 @@ class RepeatScenarioTest {
     return call;
   }
 
-  /** The first builds of format 3 stored a fence as a record. */
+  private CompletableFuture<?> commitAttempt(String id, String firstId, Precondition read) {
+    return SnapshotClient.of(first)
+        .commitAttempt(
+            OPTIONS.withIdempotencyKey(KEY.withoutRepeatTracking()),
+            id,
+            firstId,
+            first.getLogId(),
+            /* reservationId= */ 0,
+            List.of(read),
+            RepeatScenarioTest::addSale);
+  }
+
+  private long countSales() {
+    return cluster.waitForResult(second.runReadOnly(tx -> tx.getCounter(SOLD))).value();
+  }
+
   private void storeFence() {
     cluster.waitForResult(
         second.commitConditionally(
@@ -498,8 +590,7 @@ class RepeatScenarioTest {
     commits.releaseMessages();
     cluster.runFor(Duration.ofSeconds(1));
 
-    assertThat(cluster.waitForResult(second.runReadOnly(tx -> tx.getCounter(SOLD))).value())
-        .isZero();
+    assertThat(countSales()).isZero();
   }
 
   private void refuseCall(Refusal refusal) {

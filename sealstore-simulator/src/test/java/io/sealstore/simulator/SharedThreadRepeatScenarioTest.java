@@ -118,7 +118,7 @@ class SharedThreadRepeatScenarioTest {
   void namesOwnCommitBesideThatOfOtherClient() {
     var refusedCall = sellSeat(first, ABSENT_HOLD_EXISTS);
     cluster.runFor(OPTIONS.timeout().dividedBy(2));
-    String saleId = awaitUnknownId(sellSeat(second));
+    String saleId = PrintableIds.listRecordIds(awaitUnknownId(sellSeat(second))).getFirst();
     awaitUnknownId(refusedCall);
 
     assertThat(PrintableIds.listRecordIds(awaitUnknownId(sellSeat(second))))
@@ -366,6 +366,32 @@ class SharedThreadRepeatScenarioTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.waitForResult(sellSeat(second)).kind()).isEqualTo(Kind.COMMITTED);
+  }
+
+  @Test
+  void joinsRepeatToCallThatOutlastsLifetime() {
+    var slowCall = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(11)));
+    cluster.runFor(Duration.ofSeconds(10));
+    var repeat = sellSeat(first, OPTIONS.withTimeout(Duration.ofSeconds(60)));
+    awaitUnknownId(slowCall);
+    replies.releaseMessages();
+    assertThat(cluster.waitForResult(repeat).kind()).isEqualTo(Kind.DUPLICATE);
+    cluster.runFor(Duration.ofSeconds(18));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.COMMITTED);
+  }
+
+  @Test
+  void commitsNewRequestLongAfterDeletionOfKeyWithUnknownOutcome() {
+    awaitUnknownId(sellSeat(first));
+    replies.releaseMessages();
+    assertThat(
+            cluster.waitForResult(
+                first.deleteIdempotencyKey(TransactionOptions.DEFAULT, "payment")))
+        .isTrue();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.waitForResult(sellSeat(first)).kind()).isEqualTo(Kind.COMMITTED);
   }
 
   private MessageRule holdReplies() {

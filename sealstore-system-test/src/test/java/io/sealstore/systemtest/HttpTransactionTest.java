@@ -50,6 +50,20 @@ class HttpTransactionTest {
   }
 
   @Test
+  void returnsGivenPositionForScanOfEmptyInterval() throws Exception {
+    var options = Map.of("atPosition", putSeat("free"));
+    JsonNode read = postJson("read", Map.of("keys", List.of(seat), "options", options), 200);
+    putSeat("sold");
+    postJson("read", Map.of("keys", List.of(seat)), 200);
+    var scan =
+        Map.of("table", table, "partitionKey", "p", "from", "a", "to", "a", "options", options);
+
+    for (String path : List.of("scan", "scan-counters")) {
+      assertThat(postJson(path, scan, 200).get("position")).isEqualTo(read.get("position"));
+    }
+  }
+
+  @Test
   void refusesPositionThatTheLogHasNotReached() throws Exception {
     String position = "999999999999999";
     var read = Map.of("keys", List.of(seat), "options", Map.of("atPosition", position));

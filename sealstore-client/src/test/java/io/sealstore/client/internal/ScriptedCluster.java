@@ -199,6 +199,12 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
     return request;
   }
 
+  /** Answers the barrier with which a call with a key's lifetime starts, and its first read. */
+  public ReadRequest answerStartAndRead(long snapshot, VersionedValue... values) {
+    answerRead(snapshot);
+    return answerRead(snapshot, values);
+  }
+
   public CommitRequest answerCommit(Verdict verdict, long causeHash, boolean isFromLog) {
     CommitRequest request = receiveRequest(CommitRequest.class);
     sendReply(

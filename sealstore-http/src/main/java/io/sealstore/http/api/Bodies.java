@@ -111,6 +111,7 @@ interface Bodies {
       @Nullable Boolean omitFingerprint,
       byte @Nullable [] storedResult,
       @Nullable String transactionId,
+      @Nullable String firstTransactionId,
       @Nullable Long reservationId,
       @Nullable Options options)
       implements IdempotencyFields {

@@ -51,8 +51,11 @@ final class CommitHandler {
       throw new IllegalArgumentException("storedResult needs an idempotencyKey");
     }
     RetryState state = RetryState.parseOptions(request.options());
+    if (request.firstTransactionId() != null && request.transactionId() == null) {
+      throw new IllegalArgumentException("firstTransactionId needs a transactionId");
+    }
     CompletionStage<TransactionResult<@Nullable Void>> commit =
-        request.readSet() == null && state == null
+        request.readSet() == null && state == null && request.firstTransactionId() == null
             ? commitConditionally(request, options)
             : commitAttempt(request, options, state);
     return createResponse(
@@ -108,7 +111,7 @@ final class CommitHandler {
       CommitRequest request, TransactionOptions options, @Nullable RetryState state) {
     if (request.conditions() != null || request.reservationId() != null) {
       throw new IllegalArgumentException(
-          "conditions and reservationId cannot be combined with readSet or remainingMillis");
+          "conditions and reservationId cannot be combined with readSet or remainingMillis, or with firstTransactionId");
     }
     if (request.idempotencyKey() != null
         && request.idempotencyDeadlineMillis() == null
@@ -123,16 +126,22 @@ final class CommitHandler {
               ? "readSet is missing, but options.retryToken is that of a read"
               : "readSet with options.remainingMillis needs the retryToken of its last read");
     }
+    String firstTransactionId =
+        request.firstTransactionId() == null && state != null
+            ? request.transactionId()
+            : request.firstTransactionId();
     return LostAttempts.handleCommit(
         SnapshotClient.of(Options.bindClient(client.get(), request.options()))
             .commitAttempt(
                 options,
                 request.transactionId(),
+                firstTransactionId,
                 state == null ? LogIds.NONE : state.getLogId(),
                 state == null ? Contention.NO_RESERVATION : state.getReservationId(),
                 Preconditions.convertReadSet(request.readSet()),
                 createWriter(request)),
-        state);
+        state,
+        request.firstTransactionId() != null);
   }
 
   private CompletionStage<TransactionResult<@Nullable Void>> commitConditionally(

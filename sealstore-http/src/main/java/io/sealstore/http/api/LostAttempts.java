@@ -29,8 +29,16 @@ final class LostAttempts {
 
   /** The conditions of {@code commit} are a read set. */
   static <T> CompletionStage<T> handleCommit(
-      CompletionStage<T> commit, @Nullable RetryState state) {
-    return commit.exceptionallyCompose(error -> failedStage(convertCommitFailure(error, state)));
+      CompletionStage<T> commit, @Nullable RetryState state, boolean hasFirstId) {
+    return commit.exceptionallyCompose(error ->
+        failedStage(hasFirstId && isIdTooOld(error) ? error : convertCommitFailure(error, state)));
+  }
+
+  /** Every later attempt would have the same first id. A read that is too old has a key. */
+  private static boolean isIdTooOld(Throwable error) {
+    return findAttemptFailure(error) instanceof NotAppliedException refusal
+        && refusal.getReason() == NotAppliedException.Reason.SNAPSHOT_TOO_OLD
+        && refusal.getKey().isEmpty();
   }
 
   /** With a deadline, the refusal of one copy is the cause of the request's unknown outcome. */

@@ -79,6 +79,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isStreaming;
   private boolean isClient;
   private boolean isHeadRequest;
+  private boolean isWrite;
 
   HttpConnection(
       HttpListener listener, Router router, Channel channel, ConnectionIdentity identity) {
@@ -156,7 +157,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
       }
     } catch (RuntimeException e) {
-      sendFailure(e);
+      sendRefusal(e);
     } finally {
       ReferenceCountUtil.release(message);
     }
@@ -171,9 +172,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // After a refusal, a client that waits for "100 Continue" may or may not send its body.
     isKeepAlive = isKeepAliveRequested && !isContinueExpected;
     RequestReader newReader;
+    isWrite = false;
     try {
       var uri = new QueryStringDecoder(head.uri(), ISO_8859_1);
       route = router.findRoute(head, uri.rawPath());
+      isWrite = route.canWrite();
       identity.checkAccess(route);
       newReader = new RequestReader(listener, head, uri);
     } catch (RuntimeException e) {
@@ -223,6 +226,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
+  /** The request that this node cannot serve now may be the repeat of a write that has applied. */
+  private void sendRefusal(RuntimeException error) {
+    sendFailure(
+        isWrite && error instanceof HttpFailure failure && failure.getCode().getStatus() == 503
+            ? failure.withUnknownOutcome()
+            : error);
+  }
+
   private void sendFailure(Throwable error) {
     isKeepAlive &= !identity.isUntrusted();
     sendResponse(router.createErrorResponse(error, route != null && route.canWrite()));
@@ -245,8 +256,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (listener.budget.tryReserve(0, sizeBytes)) {
       writeResponse(response, sizeBytes);
     } else {
-      // A failure with an unknown outcome is always small, so this request has had no effect.
-      sendFailure(listener.budget.createOverloadFailure());
+      sendRefusal(listener.budget.createOverloadFailure());
     }
   }
 

@@ -24,6 +24,7 @@ public final class HttpFailure extends RuntimeException {
    *
    * @param outcome {@code not_applied} or {@code unknown}
    * @param forgotten true if the transaction can no longer take effect or be resolved, else null
+   * @param cause the refusal of this copy of a request whose outcome is unknown
    */
   public record ErrorBody(
       ErrorCode error,
@@ -34,7 +35,8 @@ public final class HttpFailure extends RuntimeException {
       @Nullable String transactionId,
       @Nullable Boolean forgotten,
       byte @Nullable [] storedResult,
-      @Nullable Retry retry) {}
+      @Nullable Retry retry,
+      @Nullable ErrorCode cause) {}
 
   /**
    * What a client does before the next attempt of its transaction.
@@ -83,7 +85,8 @@ public final class HttpFailure extends RuntimeException {
             transactionId,
             isForgotten ? true : null,
             storedResult,
-            /* retry= */ null));
+            /* retry= */ null,
+            /* cause= */ null));
   }
 
   private HttpFailure(ErrorBody body) {
@@ -123,13 +126,19 @@ public final class HttpFailure extends RuntimeException {
               failure.getStoredResult().orElse(null));
       case OutcomeUnknownException failure ->
           new HttpFailure(
-              ErrorCode.OUTCOME_UNKNOWN,
-              message,
-              null,
-              List.of(),
-              failure.getTransactionId(),
-              failure.isForgotten(),
-              null);
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  message,
+                  null,
+                  List.of(),
+                  failure.getTransactionId().isEmpty() ? null : failure.getTransactionId(),
+                  failure.isForgotten(),
+                  null)
+              .withDetails(
+                  "unknown",
+                  null,
+                  failure.getCause() instanceof NotAppliedException refusal
+                      ? ErrorCode.fromReason(refusal.getReason())
+                      : null);
       case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
       case IOException _ when !canWrite -> new HttpFailure(ErrorCode.UNAVAILABLE, message);
@@ -138,17 +147,28 @@ public final class HttpFailure extends RuntimeException {
   }
 
   public HttpFailure withRetry(Retry retry) {
+    return withDetails(body.outcome(), retry, body.cause());
+  }
+
+  private HttpFailure withDetails(
+      String outcome, @Nullable Retry retry, @Nullable ErrorCode cause) {
     return new HttpFailure(
         new ErrorBody(
             body.error(),
-            body.outcome(),
+            outcome,
             body.message(),
             body.key(),
             body.failedConditions(),
             body.transactionId(),
             body.forgotten(),
             body.storedResult(),
-            retry));
+            retry,
+            cause));
+  }
+
+  /** Returns this refusal of one copy of a write, which says nothing about its other copies. */
+  HttpFailure withUnknownOutcome() {
+    return withDetails("unknown", body.retry(), body.cause());
   }
 
   public ErrorCode getCode() {

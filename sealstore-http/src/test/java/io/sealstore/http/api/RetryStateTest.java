@@ -109,7 +109,7 @@ class RetryStateTest {
     recordRead(SNAPSHOT);
     remainingMillis -= attemptMillis;
     Throwable error =
-        LostAttempts.handleCommit(failedFuture(failure), parseState())
+        LostAttempts.handleCommit(failedFuture(failure), parseState(), /* hasFirstId= */ false)
             .toCompletableFuture()
             .exceptionNow();
     Retry retry = HttpFailure.fromThrowable(error, /* canWrite= */ true).toBody().retry();

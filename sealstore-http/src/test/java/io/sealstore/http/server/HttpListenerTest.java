@@ -316,6 +316,19 @@ class HttpListenerTest {
   }
 
   @Test
+  void reportsUnknownOutcomeOfWriteWhoseBodyItCannotRead() throws Exception {
+    startListener(LONG_TIMEOUT);
+    String largeRequest = formatPost(" ".repeat(MAX_BODY_BYTES - 2) + "{}");
+    try (var _ = sendText(largeRequest.substring(0, largeRequest.length() - 1))) {
+      waitForMetric("http_buffered_bytes", MAX_BODY_BYTES);
+
+      assertThat(exchangeText(largeRequest.replace("/echo", "/write") + LAST_REQUEST))
+          .startsWith("HTTP/1.1 503")
+          .contains("\"outcome\":\"unknown\"");
+    }
+  }
+
+  @Test
   void reportsUnknownOutcomeAfterIoExceptionOfWrite() throws Exception {
     startListener(LONG_TIMEOUT);
     delayedResponse.completeExceptionally(new IOException("connection reset"));

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * A record of version 2 has an expiry time. Numbers are big-endian. With 40 bits of fingerprint,
  * the record of a key of 36 characters fits a block of 72 bytes.
  *
- * <p>A value of version 3 is a stored fence, which leaves the key unused. Only the first builds of
- * format 3 wrote it. A value of version 4 is a stored refusal.
+ * <p>A value of version 3 is a stored fence, which leaves the key unused, except for a call without
+ * an id. A value of version 4 is a stored refusal.
  *
  * @param refusal why the request was refused, or null if it has applied
  */
@@ -88,6 +88,11 @@ public record IdempotencyRecord(
   /** Returns the first key of each partition. */
   public static List<Key> listPartitions() {
     return PARTITIONS;
+  }
+
+  /** Returns the value of a stored fence. */
+  public static byte[] encodeFence() {
+    return new byte[] {FENCE_VERSION};
   }
 
   /** Returns whether {@code value}, of the record of an idempotency key, is a fence. */

@@ -120,9 +120,20 @@ public final class VerdictOracle {
 
   void observeRequest(CommitRequest request) {
     if (!request.transaction().isCancellation()) {
-      requests.putIfAbsent(request.transaction().id(), request);
+      // After a mismatch with a stored fence, a fixed id is sent again with that fence's version.
+      requests.merge(
+          request.transaction().id(),
+          request,
+          (first, next) -> expectsStoredFence(first, next) ? next : first);
       expiries.observeTransaction(request.transaction().id());
     }
+  }
+
+  private static boolean expectsStoredFence(CommitRequest first, CommitRequest next) {
+    return !first.conditions().isEmpty()
+        && !next.conditions().isEmpty()
+        && first.conditions().getFirst().kind() == Condition.Kind.ABSENT_SINCE
+        && next.conditions().getFirst().kind() == Condition.Kind.VERSION;
   }
 
   void observeClosure(CloseKeyRequest request) {

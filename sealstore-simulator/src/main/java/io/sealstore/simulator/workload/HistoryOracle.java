@@ -12,8 +12,6 @@ import static java.util.Objects.requireNonNull;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
-import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
-import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -26,41 +24,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what the client API returned against the log: values, outcomes and real-time order. */
 final class HistoryOracle {
-  private record ClientKey(String clientId, String idempotencyKeyName, OptionalLong fingerprint) {
-    ClientKey(Operation operation) {
-      this(
-          operation.clientId,
-          requireNonNull(operation.idempotencyKey).name(),
-          requireNonNull(operation.idempotencyKey).fingerprint());
-    }
-  }
-
-  /** A client remembers a commit that it was told of like its own, for the repeats of a request. */
-  private record KnownDuplicate(String clientId, long position) {}
-
   private final StateModel model;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Map<Long, Operation> operationsByPosition = new HashMap<>();
   private final Map<String, Long> highestPositionsByClient = new HashMap<>();
   private final Map<String, List<Key>> lastWrittenKeysByClient = new HashMap<>();
-  private final Map<ClientKey, Long> lastUnknownReportNanos = new HashMap<>();
-  private final Set<ClientKey> unansweredKeys = new HashSet<>();
-  private final Map<ClientKey, Long> maxLifetimeNanos = new HashMap<>();
   private final List<Operation> abandonedOperations = new ArrayList<>();
-  private final Set<Operation> repeats = new HashSet<>();
-  private final Map<String, Long> lastOperationIdsAtLimit = new HashMap<>();
-  private final Set<KnownDuplicate> knownDuplicates = new HashSet<>();
+  private final RepeatOracle repeats = new RepeatOracle();
   private long highestPosition;
   private long operationCount;
 
@@ -87,14 +65,7 @@ final class HistoryOracle {
             startNanos,
             abandonedOperations.size());
     if (idempotencyKey != null) {
-      var key = new ClientKey(operation);
-      long lifetimeNanos =
-          maxLifetimeNanos.merge(key, idempotencyKey.lifetime().toNanos(), Math::max);
-      Long reportNanos = lastUnknownReportNanos.get(key);
-      if (reportNanos != null
-          && (unansweredKeys.contains(key) || startNanos - reportNanos < lifetimeNanos)) {
-        repeats.add(operation);
-      }
+      repeats.beginCall(operation);
     }
     return operation;
   }
@@ -131,6 +102,9 @@ final class HistoryOracle {
 
   void reportCommitted(Operation operation, long position) {
     reportResolved(operation, position);
+    if (operation.idempotencyKey != null) {
+      repeats.reportResult(operation, position);
+    }
     lastWrittenKeysByClient.put(
         operation.clientId, List.copyOf(requireNonNull(operation.lastAttempt).mutations.keySet()));
     highestPositionsByClient.merge(operation.clientId, position, Math::max);
@@ -168,49 +142,29 @@ final class HistoryOracle {
         new Position(position),
         storedResult);
     Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
-    var duplicate = new KnownDuplicate(operation.clientId, position);
     getOrderProperty(operation)
         .check(
             position > operation.minimumPosition
-                || (repeats.contains(operation)
-                    && hasLimitPassed(operation)
-                    && (requireNonNull(first).clientId.equals(operation.clientId)
-                        || knownDuplicates.contains(duplicate)))
+                || repeats.mayRememberCommit(operation, position)
                 || model.hasStateSince(
                     operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
             operation,
             new Position(position));
-    knownDuplicates.add(duplicate);
-    unansweredKeys.remove(new ClientKey(operation));
+    repeats.reportResult(operation, position);
     recordResult(operation, position);
   }
 
   /** The call has ended with an unknown outcome at {@code nowNanos} of its client's clock. */
-  void reportUnknown(Operation operation, long nowNanos) {
+  void reportUnknown(Operation operation, long nowNanos, boolean isForgotten) {
     if (operation.idempotencyKey != null) {
-      lastUnknownReportNanos.put(new ClientKey(operation), nowNanos);
-      unansweredKeys.add(new ClientKey(operation));
+      repeats.reportUnknown(operation, nowNanos, isForgotten);
       abandonedOperations.add(operation);
     }
   }
 
-  /** A call that overlaps another one of its request shares that one's limit. */
-  void reportOverlap(Operation operation) {
-    repeats.add(operation);
-  }
-
   void observeSend(Transmission sent) {
-    if ((sent.message() instanceof CloseKeyReply closure
-            && closure.status() == CloseKeyReply.Status.FORGOTTEN)
-        || (sent.message() instanceof CommitReply reply && reply.outcome().isPastDeadline())) {
-      lastOperationIdsAtLimit.put(sent.receiverId(), operationCount);
-    }
-  }
-
-  /** A client outlasts the expiry of a key only once the log has found its limit passed. */
-  private boolean hasLimitPassed(Operation repeat) {
-    return lastOperationIdsAtLimit.getOrDefault(repeat.clientId, 0L) >= repeat.id;
+    repeats.observeSend(sent);
   }
 
   /** {@code repeat} has failed with the transaction id of {@code first}. */

@@ -242,13 +242,6 @@ public final class Workload {
     if (simulation.isTracing()) {
       simulation.writeTrace("begin " + operation + " " + kind + " " + options);
     }
-    for (Operation other : openOperations) {
-      if (options.idempotencyKey() != null
-          && other.isRunning()
-          && other.hasSameClientAndKey(operation)) {
-        history.reportOverlap(operation);
-      }
-    }
     openOperations.add(operation);
     long startMillis = simulation.getWallClockMillis();
     return runner
@@ -286,8 +279,8 @@ public final class Workload {
     if (simulation.isTracing()) {
       simulation.writeTrace("end " + operation + " " + (cause == null ? result : cause));
     }
-    if (cause instanceof OutcomeUnknownException) {
-      history.reportUnknown(operation, nowNanos);
+    if (cause instanceof OutcomeUnknownException unknown) {
+      history.reportUnknown(operation, nowNanos, unknown.isForgotten());
     }
     switch (cause) {
       case null -> handleSuccess(operation, result);
@@ -310,9 +303,7 @@ public final class Workload {
         history.reportNotApplied(operation);
         endOperation(operation, "not_applied_" + notApplied.getReason());
       }
-      case OutcomeUnknownException unknown
-          when !PrintableIds.listRecordIds(unknown.getTransactionId())
-              .contains(unknown.getTransactionId()) -> {
+      case OutcomeUnknownException unknown when !namesNewCommit(unknown) -> {
         history.reportNotApplied(operation);
         for (String id : PrintableIds.listRecordIds(unknown.getTransactionId())) {
           Operation first = unknownOperationsById.get(id);
@@ -324,9 +315,17 @@ public final class Workload {
         }
         endOperation(operation, "earlier_outcome_unknown");
       }
-      case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());
+      case OutcomeUnknownException unknown ->
+          resolveOutcome(
+              operation, PrintableIds.listRecordIds(unknown.getTransactionId()).getFirst());
       default -> throw Property.NO_EXCEPTION.createViolation(operation.toString(), cause);
     }
+  }
+
+  /** The id of a repeat without a commit of its own has only those of earlier calls. */
+  private boolean namesNewCommit(OutcomeUnknownException unknown) {
+    List<String> ids = PrintableIds.listRecordIds(unknown.getTransactionId());
+    return ids.size() == 1 && !unknownOperationsById.containsKey(ids.getFirst());
   }
 
   private void handleSuccess(Operation operation, TransactionResult<?> result) {

@@ -47,6 +47,11 @@ final class Commit extends Request {
 
     void handleFailure(RuntimeException failure);
 
+    /** Returns whether the caller has completed the call's future, so that no record may follow. */
+    default boolean isAbandoned() {
+      return false;
+    }
+
     /** Returns whether the commit is sent again, instead of failing, while a restore runs. */
     default boolean waitsForRestore() {
       return false;
@@ -84,6 +89,9 @@ final class Commit extends Request {
   /** The first record's {@code SNAPSHOT_TOO_OLD}, while its reads are being validated. */
   private @Nullable CommitReply abortReply;
 
+  /** The position after which the idempotency key must be unwritten, if not the origin. */
+  private long callStartPosition = NO_POSITION;
+
   private boolean isRefreshed;
   private long sendNanos;
 
@@ -113,6 +121,10 @@ final class Commit extends Request {
   /** Keeps the record out of every log but {@code readLogId}, in which its conditions were read. */
   void requireLog(long readLogId) {
     logId = readLogId;
+  }
+
+  void setCallStartPosition(long position) {
+    callStartPosition = position;
   }
 
   /** See {@link CommitRequest#firstChangeMinimum}. */
@@ -387,7 +399,7 @@ final class Commit extends Request {
   }
 
   private void sendRecord(long originPosition) {
-    if (keyedCall != null && keyedCall.isAbandoned()) {
+    if (listener.isAbandoned()) {
       listener.handleFailure(
           new NotAppliedException(Reason.TIMEOUT, null, "the caller has completed the future"));
       return;
@@ -412,7 +424,9 @@ final class Commit extends Request {
       return;
     }
     if (keyedCall != null && !conditions.isEmpty()) {
-      conditions = bindOrigin(conditions, originPosition);
+      conditions =
+          bindOrigin(
+              conditions, callStartPosition == NO_POSITION ? originPosition : callStartPosition);
     }
     session.lastCommit.forgetCommit();
     sendNanos = session.dispatcher.getRecentNanos();

@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
+import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
 import static java.util.Objects.requireNonNull;
 
 import io.sealstore.Key;
@@ -73,6 +74,17 @@ final class ConditionalCommit implements Commit.Listener {
 
   private long readLogId = LogIds.NONE;
 
+  /** Whether the caller of a fixed id runs further attempts, and closes the key itself. */
+  private boolean isRetriedByCaller;
+
+  /** The position after which a fence of the key ends the call, once that is known. */
+  private long startPosition = NO_POSITION;
+
+  private boolean hasSentCommit;
+
+  /** The future that the caller can complete. */
+  private volatile CompletableFuture<?> callerResult = result;
+
   /** Whether the log has decided the fixed id, so that another attempt would get that verdict. */
   private boolean isFixedIdDecided;
 
@@ -126,6 +138,9 @@ final class ConditionalCommit implements Commit.Listener {
             ? ids.get(0).withFingerprint(Fingerprints.hashCommit(conditions, writes))
             : null;
     this.earlierCommitId = isSingleUse ? null : transactionId;
+    if (fixedId != null) {
+      startPosition = fixedId.cancellation().originPosition();
+    }
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
@@ -141,20 +156,38 @@ final class ConditionalCommit implements Commit.Listener {
             ? result
             : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
                 .confirmResult(result, () -> isFixedIdDecided);
-    if (keyedCall != null) {
-      return keyedCall.startCall(this::checkCallerPositions, result::complete, confirmedResult);
+    if (keyedCall == null) {
+      session.dispatcher.dispatchTask(this::checkCallerPositions, result);
+    } else {
+      confirmedResult =
+          keyedCall.startCall(
+              fixedId != null, this::checkCallerPositions, result::complete, confirmedResult);
     }
-    session.dispatcher.dispatchTask(this::checkCallerPositions, result);
+    callerResult = confirmedResult;
     return confirmedResult;
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return callerResult.isDone();
   }
 
   /**
    * Makes the preconditions the reads of an attempt in the log {@code logId}. If they are outdated,
-   * no refusal is stored, because the caller runs its function again.
+   * no refusal is stored, because the caller runs its function again. A fence after {@code
+   * firstTransactionId} ends all attempts of that call.
    */
-  ConditionalCommit asAttempt(long logId) {
+  ConditionalCommit asAttempt(long logId, @Nullable String firstTransactionId) {
     isAttempt = true;
     readLogId = logId;
+    if (firstTransactionId != null
+        && fixedId != null
+        && keyedCall != null
+        && !keyedCall.key.storesRefusal()) {
+      isRetriedByCaller = true;
+      long firstPosition = PrintableIds.parseCancellation(firstTransactionId).originPosition();
+      startPosition = Math.min(startPosition, firstPosition);
+    }
     return this;
   }
 
@@ -171,7 +204,7 @@ final class ConditionalCommit implements Commit.Listener {
     isFixedIdDecided = fixedId != null && reply.isFromLog();
     if (outcome.isCommitOfOtherRequest()) {
       contender.finishAttempt(reply);
-      reportFailure(FixedIdConfirmation.createReuseFailure(outcome));
+      handleFailure(FixedIdConfirmation.createReuseFailure(outcome));
       return;
     }
     if (keyedCall != null && outcome.isPastDeadline()) {
@@ -238,6 +271,8 @@ final class ConditionalCommit implements Commit.Listener {
         || reason == Reason.QUOTA_EXCEEDED) {
       // The gateway checks the capacity before the key, and a repeat needs none.
       keyedCall.lookUpOutcome(() -> reportFailure(failure));
+    } else if (isRetriedByCaller && LOST_ATTEMPT_REASONS.contains(reason)) {
+      reportFailure(failure); // A fence would end the caller's next attempt.
     } else if (isAttempt
         && keyedCall.key.storesRefusal()
         && LOST_ATTEMPT_REASONS.contains(reason)) {
@@ -281,17 +316,30 @@ final class ConditionalCommit implements Commit.Listener {
     return mismatches.subList(1, mismatches.size());
   }
 
-  /**
-   * A fence may follow the origin position. It costs a waiting caller neither an attempt nor its
-   * turn. The caller of a fixed id is in another process and may have given up, so there it ends
-   * the call.
-   */
+  /** Only a fence that follows the call's start ends it. Another costs no attempt and no turn. */
   private void handleFence(CommitReply reply) {
     if (reply.isFromLog()) {
       contender.finishAttempt(reply);
     }
+    KeyedCall<?> call = requireNonNull(keyedCall);
     VersionedValue record = reply.mismatches().get(0).record();
-    if (fixedId == null) {
+    boolean isAfterStart =
+        startPosition != NO_POSITION && (!record.isPresent() || record.version() > startPosition);
+    if (fixedId == null && record.isPresent() && call.isUnidentified()) {
+      contender.abandonTurn();
+      call.reportStoredFence();
+    } else if (isAfterStart && (fixedId == null || isRetriedByCaller)) {
+      contender.abandonTurn();
+      call.failCall(
+          record.isOmitted() ? FenceCheck.createHistoryFailure() : FenceCheck.createRefusal(),
+          writes);
+    } else if (isAfterStart || isFixedIdDecided) {
+      cancelFixedId(call, record);
+    } else {
+      if (startPosition == NO_POSITION && call.getFenceCheck() != null) {
+        conditions = new ArrayList<>(conditions);
+        conditions.set(0, Commit.createUnusedCondition(call.recordKey));
+      }
       lastCauseHash = conditions.get(0).getCauseHash();
       var conflict = new Outcome(Verdict.CONFLICT, reply.snapshot(), lastCauseHash);
       if (contender.recordConflict(conflict, /* attemptNanos= */ 0)) {
@@ -299,22 +347,26 @@ final class ConditionalCommit implements Commit.Listener {
       } else {
         sendCommit();
       }
-    } else if (record.isOmitted()) {
+    }
+  }
+
+  private void cancelFixedId(KeyedCall<?> call, VersionedValue record) {
+    if (record.isOmitted()) {
       String detail = "the writes since the transaction id are no longer known; use a new id";
       handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
+      return;
+    }
+    String detail = "a call with the same idempotency key has ended without a commit; use a new id";
+    var failure = new NotAppliedException(Reason.CANCELLED, null, detail);
+    if (call.key.storesRefusal()
+        || call.getRequestKey().hasDeadline()
+        || (record.isPresent() && record.version() <= startPosition)) {
+      // Closing the key distinguishes its expiry from a fence, and cancels the earlier ids.
+      handleFailure(failure);
     } else {
-      String detail =
-          "a call with the same idempotency key has ended without a commit; use a new id";
-      var failure = new NotAppliedException(Reason.CANCELLED, null, detail);
-      KeyedCall<?> call = requireNonNull(keyedCall);
-      if (record.isPresent() || call.key.storesRefusal() || call.getRequestKey().hasDeadline()) {
-        // Closing the key replaces a stored fence, and distinguishes its expiry from a fence.
-        handleFailure(failure);
-      } else {
-        // That fence has cancelled the earlier ids too, and another would cancel later ones.
-        contender.abandonTurn();
-        reportFailure(failure);
-      }
+      // That fence has cancelled the earlier ids too, and another would cancel later ones.
+      contender.abandonTurn();
+      reportFailure(failure);
     }
   }
 
@@ -411,10 +463,27 @@ final class ConditionalCommit implements Commit.Listener {
             .orElse(null);
   }
 
+  /** Only the first record is sent without the call's start, whose barrier runs beside it. */
   private void sendCommit() {
+    FenceCheck fenceCheck = keyedCall == null ? null : keyedCall.getFenceCheck();
+    if (fenceCheck != null && (hasSentCommit || fenceCheck.hasStart())) {
+      fenceCheck.awaitStart(
+          position -> {
+            startPosition = position;
+            sendRecord();
+          },
+          this::handleFailure);
+    } else {
+      sendRecord();
+    }
+  }
+
+  private void sendRecord() {
+    hasSentCommit = true;
     var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
     var commit = new Commit(session, options, deadlineNanos, writes, contention, keyedCall, this);
     commit.requireLog(readLogId);
+    commit.setCallStartPosition(startPosition);
     boolean isBarrierFirst = options.readMode() == ReadMode.BARRIER;
     if (fixedId == null) {
       commit.commitWithConditions(conditions, isBarrierFirst);

@@ -83,10 +83,12 @@ record FixedIdConfirmation(
           if (outcome.verdict() != Verdict.COMMITTED) {
             return result;
           } else if (outcome.isCommitOfOtherRequest()) {
-            // A duplicate by the idempotency key remains right.
-            return result.isCompletedExceptionally()
-                ? failedFuture(createReuseFailure(outcome))
-                : result;
+            // A duplicate by the idempotency key remains right, and so does its unknown outcome.
+            return result.exceptionallyCompose(failure ->
+                failedFuture(
+                    failure instanceof NotAppliedException
+                        ? createReuseFailure(outcome)
+                        : failure));
           }
           return completedFuture(
               new TransactionResult<@Nullable Void>(

@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.request.Request;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  * NotAppliedException}, although the key may have been closed.
  *
  * <p>The first call of a key with a lifetime has no limit, so it can still commit when its repeats
- * no longer can. Such a request is forgotten only after a fence without a limit.
+ * no longer can. Such a request is forgotten only after a fence without a limit. A call that had no
+ * id gets its origin position only when it arrives, so for such calls that fence is stored.
  */
 final class KeyClosure extends Request {
   private final Session session;
   private final RequestKey key;
   private final byte[] refusal;
+  private final boolean mayHaveCallWithoutId;
   private final Consumer<CloseKeyReply> onDecision;
   private final Consumer<NotAppliedException> onFailure;
 
@@ -38,12 +41,14 @@ final class KeyClosure extends Request {
       long deadlineNanos,
       RequestKey key,
       @Nullable IdempotencyRecord refusal,
+      boolean mayHaveCallWithoutId,
       Consumer<CloseKeyReply> onDecision,
       Consumer<NotAppliedException> onFailure) {
     super(session, priority, deadlineNanos);
     this.session = session;
     this.key = key;
     this.refusal = refusal == null ? new byte[0] : refusal.encodeValue();
+    this.mayHaveCallWithoutId = mayHaveCallWithoutId;
     this.onDecision = onDecision;
     this.onFailure = onFailure;
   }
@@ -54,10 +59,12 @@ final class KeyClosure extends Request {
     if (forgottenReply == null) {
       return new CloseKeyRequest(requestId, priority, key, refusal);
     }
+    long lifetimeMillis =
+        Math.max(key.lifetimeMillis(), TransactionOptions.IDEMPOTENCY_KEY_RETENTION.toMillis());
     var unlimitedKey =
-        new RequestKey(
-            key.name(), key.lifetimeMillis(), Validity.NEVER, /* firstCallPosition= */ 0);
-    return new CloseKeyRequest(requestId, priority, unlimitedKey, new byte[0]);
+        new RequestKey(key.name(), lifetimeMillis, Validity.NEVER, /* firstCallPosition= */ 0);
+    byte[] value = mayHaveCallWithoutId ? IdempotencyRecord.encodeFence() : new byte[0];
+    return new CloseKeyRequest(requestId, priority, unlimitedKey, value);
   }
 
   /** The restore may bring the key's outcome. */

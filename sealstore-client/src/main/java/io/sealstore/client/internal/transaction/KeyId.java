@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RequestKey;
 import io.sealstore.protocol.transaction.Validity;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -77,6 +79,16 @@ record KeyId(RequestKey key, OptionalLong fingerprint, long logId) {
   /** Returns this id for a request that sends its first record after {@code start}. */
   KeyId limitRepeats(RecentPosition.PassedTime start, long currentLogId) {
     return new KeyId(key.limitRepeats(start.millis(), start.position()), fingerprint, currentLogId);
+  }
+
+  /**
+   * Returns whether the key's {@code record} aborts every copy of this request. One that expires
+   * before the deadline is of a call with another deadline, and only delays them.
+   */
+  boolean isOutlastedBy(VersionedValue record) {
+    return key.hasLifetime()
+        || record.expiryMillis() == Mutation.NO_EXPIRY
+        || record.expiryMillis() >= key.deadlineMillis();
   }
 
   /** Returns whether the cluster was created anew, so that a restore may still bring the key. */

@@ -14,6 +14,7 @@ import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply.Status;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.IdempotencyRecord.RefusalCause;
 import io.sealstore.protocol.transaction.RequestKey;
@@ -45,6 +46,11 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   /** Null unless the client tracks the repeats of this key. */
   private @Nullable TrackedCall<T> trackedCall;
 
+  /** Null unless the call has begun, and a refusal of its key leaves only a fence. */
+  private @Nullable FenceCheck fenceCheck;
+
+  private boolean hasFixedId;
+
   /** Whether a {@link NotAppliedException} holds for every call of the request. */
   private boolean isRefusalFinal;
 
@@ -68,35 +74,72 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
         || keyId.key().hasLifetime() == key.deadline().isPresent()) {
       throw new IllegalArgumentException("keyId is not that of idempotencyKey=" + key.name());
     }
-    if (key.deadline().isPresent()
-        && keyId.key().deadlineMillis() - session.environment.getWallClockMillis()
-            > Limits.MAX_TIME_TO_DEADLINE.toMillis()) {
-      throw new IllegalArgumentException(
-          "deadline=%s of idempotencyKey=%s is more than %s days ahead"
-              .formatted(key.deadline().get(), key.name(), Limits.MAX_TIME_TO_DEADLINE.toDays()));
+    if (key.tracksRepeats() && isDeadlineDistant(session.environment.getWallClockMillis())) {
+      throw createDistantDeadlineFailure();
     }
   }
 
   /**
    * Runs {@code start} on the environment's thread, unless the client's earlier calls decide this
    * one. Returns the caller's form of {@code confirmedResult}, which depends on the call's result.
+   * A call with a fixed id has begun in its caller's process.
    */
   CompletableFuture<TransactionResult<T>> startCall(
+      boolean hasFixedId,
       Runnable start,
       Consumer<TransactionResult<T>> onDuplicate,
       CompletableFuture<TransactionResult<T>> confirmedResult) {
     var unused = confirmedResult.handle(this::reportResult);
+    this.hasFixedId = hasFixedId;
+    Runnable startAttempts =
+        () -> {
+          if (!hasFixedId && !key.storesRefusal()) {
+            fenceCheck = new FenceCheck(session, options, deadlineNanos, recordKey);
+          }
+          start.run();
+        };
     session.dispatcher.dispatchTask(
         () -> {
           if (key.tracksRepeats() && !keyId.key().hasDeadline()) {
             trackedCall = new TrackedCall<>(session, key, this, callerResult);
-            trackedCall.resolveEarlierCalls(start, onDuplicate);
+            trackedCall.resolveEarlierCalls(startAttempts, onDuplicate);
+          } else if (!key.tracksRepeats()
+              && isDeadlineDistant(session.environment.getWallClockMillis())) {
+            confirmDistantDeadline(startAttempts);
           } else {
-            start.run();
+            startAttempts.run();
           }
         },
         result);
     return callerResult;
+  }
+
+  private boolean isDeadlineDistant(long nowMillis) {
+    return key.deadline().isPresent()
+        && keyId.key().deadlineMillis() - nowMillis > Limits.MAX_TIME_TO_DEADLINE.toMillis();
+  }
+
+  private IllegalArgumentException createDistantDeadlineFailure() {
+    return new IllegalArgumentException(
+        "deadline=%s of idempotencyKey=%s is more than %s days ahead"
+            .formatted(
+                key.deadline().orElseThrow(), key.name(), Limits.MAX_TIME_TO_DEADLINE.toDays()));
+  }
+
+  /** The clock of a forwarding service can be wrong, and another may have accepted the request. */
+  private void confirmDistantDeadline(Runnable start) {
+    readRecord(reply -> {
+      long nowMillis = RecentPosition.PassedTime.ofRead(reply.time(), reply.snapshot()).millis();
+      if (!IdempotencyRecord.isOutcome(reply.values().get(0)) && isDeadlineDistant(nowMillis)) {
+        result.completeExceptionally(createDistantDeadlineFailure());
+      } else {
+        start.run();
+      }
+    });
+  }
+
+  @Nullable FenceCheck getFenceCheck() {
+    return fenceCheck;
   }
 
   /**
@@ -130,11 +173,6 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     return trackedCall == null ? keyId : trackedCall.getKeyId();
   }
 
-  /** A caller that has completed its future may have resolved the key, so no record may follow. */
-  boolean isAbandoned() {
-    return callerResult.isDone();
-  }
-
   /** Ends the call with the key's stored outcome, or runs {@code onUnused} if there is none. */
   void lookUpOutcome(Runnable onUnused) {
     lookUpRecord(snapshot -> onUnused.run(), onUnused);
@@ -146,16 +184,24 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   }
 
   private void lookUpRecord(LongConsumer onUnused, Runnable onDeletedLater) {
+    readRecord(reply -> {
+      if (IdempotencyRecord.isOutcome(reply.values().get(0))) {
+        acceptOutcome(reply.values().get(0), onDeletedLater);
+      } else {
+        onUnused.accept(reply.snapshot());
+      }
+    });
+  }
+
+  private void readRecord(Consumer<ReadReply> onReply) {
     var unused =
         new RecordLookup(session, options, deadlineNanos, recordKey)
             .startRequest()
             .handle((reply, failure) -> {
               if (failure != null) {
                 result.completeExceptionally(failure);
-              } else if (IdempotencyRecord.isOutcome(reply.values().get(0))) {
-                acceptOutcome(reply.values().get(0), onDeletedLater);
               } else {
-                onUnused.accept(reply.snapshot());
+                onReply.accept(reply);
               }
               return null;
             });
@@ -186,6 +232,19 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     }
   }
 
+  /** Returns whether the call may have been delayed before it got its origin position. */
+  boolean isUnidentified() {
+    return !key.tracksRepeats() && key.storesRefusal() && key.deadline().isEmpty();
+  }
+
+  /** Ends a call without an id, which has found the stored fence of a forgotten request. */
+  void reportStoredFence() {
+    String detail =
+        "a request with idempotencyKey=%s was forgotten, and this may be its delayed copy;"
+            + " a new request needs a transactionId or another key";
+    reportUnknownOutcome(formatKeyId(), detail.formatted(key.name()), /* isForgotten= */ true);
+  }
+
   private void reportEndOfRequest() {
     if (trackedCall == null) {
       reportUnknownOutcome(formatKeyId(), keyId.describeEnd(), /* isForgotten= */ true);
@@ -205,6 +264,13 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   void failCall(RuntimeException failure, WriteBuffer writes) {
     if (failure instanceof OutcomeUnknownException unknown && trackedCall != null) {
       trackedCall.history.addCommit(unknown.getTransactionId(), writes.getStoredResult());
+      KeyId requestId = trackedCall.history.getKeyId();
+      if (requestId != null && !hasFixedId) {
+        // Another call with the key can have committed instead of this one.
+        String id = PrintableIds.joinIds(List.of(unknown.getTransactionId(), requestId.formatId()));
+        reportUnknownOutcome(id, unknown.getDetail(), unknown.isForgotten());
+        return;
+      }
     }
     RefusalCause cause = findRefusalCause(failure);
     if (cause == null) {
@@ -258,6 +324,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
           } else if (reply.status() == Status.CLOSED
               // An earlier copy, whose reply was lost, may have stored it.
               || (refusal != null
+                  && keyId.isOutlastedBy(reply.record())
                   && Arrays.equals(refusal.encodeValue(), reply.record().value()))) {
             onClosed.run();
           } else {
@@ -279,6 +346,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
             deadlineNanos,
             getRequestKey(),
             refusal,
+            /* mayHaveCallWithoutId= */ key.keyId().isPresent(),
             onDecision,
             onFailure));
   }
@@ -292,7 +360,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
       result.completeExceptionally(e);
       return;
     }
-    isRefusalFinal = true;
+    isRefusalFinal = keyId.isOutlastedBy(record);
     if (outcome.isOfOtherRequest(key.fingerprint())) {
       String detail =
           "a different request with idempotencyKey=%s was %s at position=%s"
@@ -355,6 +423,8 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
           SNAPSHOT_TOO_OLD,
           INVALID_REQUEST ->
           RefusalCause.valueOf(refusal.getReason().name());
+      case ALREADY_REFUSED -> RefusalCause.CANCELLED;
+      case IDEMPOTENCY_KEY_REUSED -> RefusalCause.INVALID_REQUEST;
       default -> null;
     };
   }
@@ -364,7 +434,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     Throwable failure = Failures.unwrapError(error);
     TrackedCall<T> call = trackedCall;
     if (call != null) {
-      boolean isAbandoned = isAbandoned();
+      boolean isAbandoned = callerResult.isDone();
       session.dispatcher.dispatchTask(() -> call.endCall(value, failure, isAbandoned), result);
     }
     if (failure == null) {
@@ -382,7 +452,6 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
       return new OutcomeUnknownException(joinedId, unknown.getDetail());
     } else if (failure instanceof NotAppliedException refusal
         && !isRefusalFinal
-        && refusal.getReason() != Reason.IDEMPOTENCY_KEY_REUSED
         && refusal.getReason() != Reason.PERMISSION_DENIED) {
       return new OutcomeUnknownException(formatKeyId(), String.valueOf(refusal.getMessage()))
           .initCause(refusal);

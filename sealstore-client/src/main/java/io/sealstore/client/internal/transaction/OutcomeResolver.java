@@ -86,6 +86,7 @@ final class OutcomeResolver {
             id.key().hasLifetime()
                 ? null
                 : new IdempotencyRecord(id.fingerprint(), null, RefusalCause.CANCELLED),
+            /* mayHaveCallWithoutId= */ lookups.isEmpty(),
             reply -> handleDecision(id, reply),
             failure -> reportUnknownOutcome(failure.getMessage(), /* isForgotten= */ false)));
   }
@@ -94,10 +95,16 @@ final class OutcomeResolver {
     if (reply.status() == Status.FOUND) {
       try {
         IdempotencyRecord outcome = IdempotencyRecord.decodeValue(reply.record().value());
-        boolean hasApplied =
-            outcome.refusal() == null && !outcome.isOfOtherRequest(id.fingerprint());
-        result.complete(
-            hasApplied ? Optional.of(new Position(reply.record().version())) : Optional.empty());
+        if (outcome.refusal() == null && !outcome.isOfOtherRequest(id.fingerprint())) {
+          result.complete(Optional.of(new Position(reply.record().version())));
+        } else if (id.isOutlastedBy(reply.record())) {
+          result.complete(Optional.empty());
+        } else {
+          reportUnknownOutcome(
+              "idempotencyKey=%s has the outcome of a call with an earlier deadline"
+                  .formatted(id.key().name()),
+              /* isForgotten= */ false);
+        }
       } catch (RuntimeException e) {
         result.completeExceptionally(e);
       }

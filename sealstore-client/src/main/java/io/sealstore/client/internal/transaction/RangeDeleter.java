@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +31,6 @@ final class RangeDeleter {
   private final TransactionOptions options;
   private final int pageSize;
   private final Queue<ScanQuery> queries;
-  private final CompletableFuture<Long> result = new CompletableFuture<>();
   private long maxVersion;
   private long logId = LogIds.NONE;
   private long deletedCount;
@@ -58,15 +58,23 @@ final class RangeDeleter {
     this.maxVersion = through.value();
   }
 
-  /** Deletes the ranges in as many transactions as they need, and returns the number of records. */
-  CompletableFuture<Long> startDeletion() {
-    deleteNextPage();
+  /**
+   * Deletes the ranges in as many transactions as they need, and converts the number of records.
+   */
+  <T> CompletableFuture<T> startDeletion(LongFunction<T> converter) {
+    var result = new CompletableFuture<T>();
+    deleteNextPage(result, converter);
     return result;
   }
 
-  private void deleteNextPage() {
+  /** Returns the position through which a completed deletion has left no record. */
+  long getMaxVersion() {
+    return maxVersion;
+  }
+
+  private <T> void deleteNextPage(CompletableFuture<T> result, LongFunction<T> converter) {
     if (queries.isEmpty()) {
-      result.complete(deletedCount);
+      result.complete(converter.apply(deletedCount));
       return;
     }
     List<ScanQuery> ranges =
@@ -74,14 +82,17 @@ final class RangeDeleter {
             .limit(Math.min(queries.size(), Math.min(MAX_RANGES_PER_PAGE, pageSize)))
             .toList();
     attemptSize = pageSize;
-    var unused =
+    var runner =
         new TransactionRunner<List<RangeDeletion>>(
-                session, options, tx -> deletePage(((ReadWriteView) tx).attempt, ranges))
+            session, options, tx -> deletePage(((ReadWriteView) tx).attempt, ranges));
+    var unusedResult = runner.bindCallerResult(result);
+    var unused =
+        runner
             .startTransaction()
             .handle((commit, failure) -> {
               if (failure == null) {
                 commit.value().forEach(this::recordDeletion);
-                deleteNextPage();
+                deleteNextPage(result, converter);
               } else {
                 result.completeExceptionally(
                     isFailureOfWholeCall(failure)

@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sealstore.protocol.transaction.ReadTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentPosition {
   /** A time that had passed when the snapshot at {@code position} was read (rule 13). */
-  record PassedTime(long millis, long position) {}
+  record PassedTime(long millis, long position) {
+    /** A slow clock can put the barrier's time below log time, against which limits are checked. */
+    static PassedTime ofRead(ReadTime time, long snapshot) {
+      return new PassedTime(Math.max(time.passedMillis(), time.logTimeMillis()), snapshot);
+    }
+  }
 
   /** Far less than the time for which replay's client table keeps a row at full load. */
   static final long MAX_ORIGIN_AGE_NANOS = SECONDS.toNanos(1);

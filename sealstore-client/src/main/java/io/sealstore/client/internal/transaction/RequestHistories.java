@@ -1,8 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
-import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
-import io.sealstore.client.TransactionResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +43,17 @@ final class RequestHistories {
     return history;
   }
 
+  /** A call of {@code history} has a result, which also answers the key's earlier histories. */
+  void recordAnswer(RequestHistory history) {
+    history.recordSuccess();
+    var name = new Name(history.sessionId, history.key.name());
+    for (RequestHistory other : historiesByName.getOrDefault(name, List.of())) {
+      if (!areDifferent(other.key.fingerprint(), history.key.fingerprint())) {
+        other.recordAnswer();
+      }
+    }
+  }
+
   /** Keeps the history of a call that has ended only if a repeat may follow. */
   void releaseHistory(RequestHistory history) {
     sizeBytes += history.updateSizeBytes(/* isRemoved= */ false);
@@ -61,16 +70,10 @@ final class RequestHistories {
   }
 
   /** Ends the requests up to {@code through} whose keys the session has deleted. */
-  void recordDeletion(
-      long sessionId, Predicate<String> isDeleted, Position through, long nowNanos) {
+  void recordDeletion(long sessionId, Predicate<String> isDeleted, long through, long nowNanos) {
     historiesByName.forEach((name, histories) -> {
       if (name.sessionId() == sessionId && isDeleted.test(name.keyName())) {
-        for (RequestHistory history : histories) {
-          TransactionResult<?> result = history.getAppliedResult();
-          if (result != null && result.position().value() <= through.value()) {
-            history.recordDeletion(nowNanos);
-          }
-        }
+        histories.forEach(history -> history.recordOwnDeletion(through, nowNanos));
       }
     });
   }

@@ -30,11 +30,19 @@ final class RequestHistory {
 
   private int runningCount;
 
+  /** Those running calls that are not late. Late ones could keep the request open without end. */
+  private int timelyCallCount;
+
   /** Null until the first record is sent. */
   private @Nullable KeyId keyId;
 
   /** The result of the request, if it is known to have applied. */
   private @Nullable TransactionResult<?> appliedResult;
+
+  /** The position through which this client has deleted the key, or 0. */
+  private long deletedPosition;
+
+  private boolean hasCommitAfterDeletion;
 
   /** The size that {@link #updateSizeBytes} has last computed. */
   private long countedBytes;
@@ -51,15 +59,24 @@ final class RequestHistory {
   }
 
   /**
-   * Returns whether a call that starts now belongs to this request. A repeat does not show its
-   * caller, so the answer to one caller leaves the others a lifetime for theirs.
+   * Returns whether a call that starts now belongs to this request. A running call without a result
+   * can still end as unknown.
    */
   boolean isOpen(long nowNanos) {
+    return isCurrent(nowNanos) || (timelyCallCount > 0 && appliedResult == null);
+  }
+
+  /**
+   * A repeat does not show its caller, so the answer to one caller leaves the others a lifetime for
+   * theirs.
+   */
+  boolean isCurrent(long nowNanos) {
     return (hasUnknownReport && !isAnswered)
         || nowNanos - (hasUnknownReport ? reportNanos : startNanos) < key.lifetime().toNanos();
   }
 
   void addCommit(String transactionId, byte @Nullable [] storedResult) {
+    hasCommitAfterDeletion = true;
     commits.add(new UnknownCommit(transactionId, storedResult));
     commitBytes += transactionId.length() + (storedResult == null ? 0L : storedResult.length);
   }
@@ -100,12 +117,15 @@ final class RequestHistory {
     return runningCount == 0;
   }
 
-  void recordStart() {
+  /** A call {@code isLate} if only a running call, which has sent a record, keeps this open. */
+  void recordStart(boolean isLate) {
+    timelyCallCount += isLate ? 0 : 1;
     runningCount++;
   }
 
   /** {@code result} is null unless the call has found that the request has applied. */
-  void recordEnd(@Nullable TransactionResult<?> result) {
+  void recordEnd(@Nullable TransactionResult<?> result, boolean isLate) {
+    timelyCallCount -= isLate ? 0 : 1;
     runningCount--;
     appliedResult = result == null ? appliedResult : result;
   }
@@ -123,6 +143,10 @@ final class RequestHistory {
     commitBytes = 0;
   }
 
+  void recordAnswer() {
+    isAnswered = true;
+  }
+
   /** A repeat has been told that the request has not applied. */
   void recordRefusal() {
     isAnswered |= commits.isEmpty();
@@ -131,12 +155,29 @@ final class RequestHistory {
     }
   }
 
+  /** This client has deleted the key, unless that was committed above {@code through}. */
+  void recordOwnDeletion(long through, long nowNanos) {
+    deletedPosition = Math.max(deletedPosition, through);
+    hasCommitAfterDeletion = false;
+    if (appliedResult != null && isDeleted()) {
+      recordDeletion(nowNanos);
+    }
+  }
+
+  /** Returns whether this client's deletion has ended the request, whose commits are resolved. */
+  boolean isDeleted() {
+    return appliedResult == null
+        ? deletedPosition != 0 && !hasCommitAfterDeletion
+        : appliedResult.position().value() <= deletedPosition;
+  }
+
   /** The key of the applied request has been deleted, so the next call is a new request. */
   void recordDeletion(long nowNanos) {
     recordSuccess();
     startNanos = nowNanos;
     hasUnknownReport = false;
     keyId = null;
+    deletedPosition = 0;
     appliedResult = null;
   }
 

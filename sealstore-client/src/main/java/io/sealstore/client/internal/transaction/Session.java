@@ -111,7 +111,7 @@ abstract class Session extends Requester {
 
   /** Records the snapshot and the time of a {@code reply} that has followed a read barrier. */
   RecentPosition.PassedTime recordBarrier(ReadReply reply) {
-    var time = new RecentPosition.PassedTime(reply.time().passedMillis(), reply.snapshot());
+    var time = RecentPosition.PassedTime.ofRead(reply.time(), reply.snapshot());
     recordRecentPosition(reply.snapshot());
     recentPosition.recordTime(time, dispatcher.getRecentNanos());
     return time;

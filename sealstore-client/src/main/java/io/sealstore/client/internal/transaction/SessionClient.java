@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
     rejectIdempotencyKey("runReadOnly", options);
     return new TransactionRunner<T>(
             this, options, function.compose(AsyncTransaction::getSnapshotView))
-        .startTransaction();
+        .startReadOnly();
   }
 
   @Override
@@ -124,7 +125,8 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
 
   @Override
   public CompletableFuture<Long> deleteRange(TransactionOptions options, ScanQuery query) {
-    return deleteRanges(options, List.of(query), new Position(Long.MAX_VALUE));
+    return createDeleter(options, List.of(query), new Position(Long.MAX_VALUE))
+        .startDeletion(count -> count);
   }
 
   @Override
@@ -133,7 +135,7 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
     Key key = IdempotencyRecord.createKey(IdempotencyKey.of(name).name());
     byte[] successor = Arrays.copyOf(key.getSortKeyBytes(), key.getSortKeySize() + 1);
     ScanQuery query = ScanQuery.ofPartition(key).withRange(key.getSortKeyBytes(), successor);
-    return deleteKeys(options, List.of(query), through, name::equals).thenApply(count -> count > 0);
+    return deleteKeys(options, List.of(query), through, name::equals, count -> count > 0);
   }
 
   @Override
@@ -145,7 +147,8 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
             .map(partition -> ScanQuery.ofPartition(partition).withPrefix(prefix))
             .toList(),
         through,
-        name -> name.startsWith(prefix));
+        name -> name.startsWith(prefix),
+        count -> count);
   }
 
   @Override
@@ -195,33 +198,27 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
     return client;
   }
 
-  private CompletableFuture<Long> deleteKeys(
+  private <T> CompletableFuture<T> deleteKeys(
       TransactionOptions options,
       List<ScanQuery> queries,
       Position through,
-      Predicate<String> isDeleted) {
-    var result = new CompletableFuture<Long>();
-    // Unlike a dependent stage, this passes a failure on without a wrapper.
-    var unused =
-        deleteRanges(options, queries, through)
-            .handle((count, failure) -> {
-              if (failure != null) {
-                return result.completeExceptionally(failure);
-              }
-              dispatcher.dispatchTask(
-                  () ->
-                      histories.recordDeletion(
-                          sessionId, isDeleted, through, environment.getNanoTime()),
-                  new CompletableFuture<>());
-              return result.complete(count);
-            });
-    return result;
+      Predicate<String> isDeleted,
+      LongFunction<T> converter) {
+    RangeDeleter deleter = createDeleter(options, queries, through);
+    return deleter.startDeletion(count -> {
+      dispatcher.dispatchTask(
+          () ->
+              histories.recordDeletion(
+                  sessionId, isDeleted, deleter.getMaxVersion(), environment.getNanoTime()),
+          new CompletableFuture<>());
+      return converter.apply(count);
+    });
   }
 
-  private CompletableFuture<Long> deleteRanges(
+  private RangeDeleter createDeleter(
       TransactionOptions options, List<ScanQuery> queries, Position through) {
     rejectIdempotencyKey("a deletion in several transactions", options);
-    return new RangeDeleter(this, options, queries, through, deletionPageSize).startDeletion();
+    return new RangeDeleter(this, options, queries, through, deletionPageSize);
   }
 
   private static void rejectIdempotencyKey(String method, TransactionOptions options) {

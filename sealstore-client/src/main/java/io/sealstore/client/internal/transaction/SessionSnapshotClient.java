@@ -40,7 +40,7 @@ public final class SessionSnapshotClient implements SnapshotClient {
         new TransactionRunner<T>(
             session, bindOptions(options, snapshot), tx -> function.apply(tx.getSnapshotView()));
     SnapshotPolicy policy = runner.getSnapshotPolicy();
-    return startRead(options, snapshot, policy, runner::startTransaction)
+    return startRead(options, snapshot, policy, runner::startReadOnly)
         .thenApply(result ->
             new Result<>(
                 result.value(),
@@ -72,12 +72,13 @@ public final class SessionSnapshotClient implements SnapshotClient {
   public CompletableFuture<TransactionResult<@Nullable Void>> commitAttempt(
       TransactionOptions options,
       @Nullable String transactionId,
+      @Nullable String firstTransactionId,
       long readLogId,
       long reservationId,
       List<Precondition> reads,
       Consumer<WriteOperations> writer) {
     return new ConditionalCommit(session, options, transactionId, reads, writer)
-        .asAttempt(readLogId)
+        .asAttempt(readLogId, firstTransactionId)
         .startCommitInTurn(reservationId);
   }
 

@@ -48,6 +48,11 @@ final class SnapshotPolicy {
     needsBarrier = false;
   }
 
+  /** Returns the position of a call without reads that needs no barrier. */
+  long selectUnreadPosition(long minimumPosition) {
+    return fixedSnapshot == RecentPosition.NO_POSITION ? minimumPosition : fixedSnapshot;
+  }
+
   long getPassedMillis() {
     return passedMillis;
   }

@@ -43,6 +43,7 @@ final class TrackedCall<T extends @Nullable Object> {
   private final Steps<T> call;
   private final KeyId unlimitedId;
   private final Session session;
+  private final boolean isLate;
 
   /** The id whose limit binds this call, or null while the call is no repeat. */
   private @Nullable KeyId limitedId;
@@ -58,9 +59,11 @@ final class TrackedCall<T extends @Nullable Object> {
     this.call = call;
     this.session = session;
     this.unlimitedId = KeyId.ofKey(key, LogIds.NONE);
-    this.history =
-        session.histories.openHistory(key, session.sessionId, session.environment.getNanoTime());
-    history.recordStart();
+    long nowNanos = session.environment.getNanoTime();
+    this.history = session.histories.openHistory(key, session.sessionId, nowNanos);
+    this.limitedId = history.isCurrent(nowNanos) ? null : history.getKeyId();
+    this.isLate = limitedId != null;
+    history.recordStart(isLate);
     var unused =
         callerResult.handle((value, failure) -> {
           session.dispatcher.dispatchTask(this::handleCallerResult, callerResult);
@@ -103,6 +106,12 @@ final class TrackedCall<T extends @Nullable Object> {
       return;
     }
     resolveCommits(() -> {
+      if (history.isDeleted()) {
+        history.recordDeletion(session.environment.getNanoTime());
+        limitedId = null;
+        start.run();
+        return;
+      }
       TransactionResult<?> earlierResult = history.getAppliedResult();
       call.sendClosure(
           null,
@@ -136,11 +145,11 @@ final class TrackedCall<T extends @Nullable Object> {
     hasEnded = true;
     TransactionResult<T> duplicate =
         value == null || value.kind() == Kind.READ_ONLY ? null : createDuplicate(value);
-    history.recordEnd(duplicate);
+    history.recordEnd(duplicate, isLate);
     if (isAbandoned) {
       recordUnknownReport(/* isForgotten= */ false);
     } else if (duplicate != null) {
-      history.recordSuccess();
+      session.histories.recordAnswer(history);
     } else if (failure instanceof OutcomeUnknownException unknown) {
       // A fixed id can be unknown although this client has no commit in flight.
       if (history.hasUnknownReport() || !history.listCommits().isEmpty()) {

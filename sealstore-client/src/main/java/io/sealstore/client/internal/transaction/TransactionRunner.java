@@ -60,6 +60,10 @@ final class TransactionRunner<T extends @Nullable Object>
   private final @Nullable KeyedCall<T> keyedCall;
   private @Nullable CommitReply conflictReply;
 
+  /** The future that the caller can complete. */
+  private volatile CompletableFuture<?> callerResult = result;
+
+  private boolean isReadOnly;
   private boolean hasRequestedFirstChange;
 
   /** Whether the attempt runs at the first change of its reads, and another has followed. */
@@ -94,7 +98,9 @@ final class TransactionRunner<T extends @Nullable Object>
 
   CompletableFuture<TransactionResult<T>> startTransaction() {
     if (keyedCall != null) {
-      return keyedCall.startCall(this::startAttempt, this::finishAsDuplicate, result);
+      return bindCallerResult(
+          keyedCall.startCall(
+              /* hasFixedId= */ false, this::startAttempt, this::finishAsDuplicate, result));
     }
     if (function instanceof BlockingStage.Starter) {
       startAttempt(); // This uses no state of the session, and saves a wake-up of each thread.
@@ -102,6 +108,23 @@ final class TransactionRunner<T extends @Nullable Object>
       session.dispatcher.dispatchTask(this::startAttempt, result);
     }
     return result;
+  }
+
+  /** Starts a call whose function cannot write. */
+  CompletableFuture<TransactionResult<T>> startReadOnly() {
+    isReadOnly = true;
+    return startTransaction();
+  }
+
+  /** Returns {@code future}, whose completion keeps this transaction from starting a commit. */
+  <R> CompletableFuture<R> bindCallerResult(CompletableFuture<R> future) {
+    callerResult = future;
+    return future;
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return callerResult.isDone();
   }
 
   @Override
@@ -131,7 +154,7 @@ final class TransactionRunner<T extends @Nullable Object>
     }
     attempt.writes.rejectStoredResult();
     run.endFunction(null, null);
-    return result.thenApply(TransactionResult::position);
+    return bindCallerResult(result.thenApply(TransactionResult::position));
   }
 
   @Override
@@ -273,7 +296,7 @@ final class TransactionRunner<T extends @Nullable Object>
   private void finishWithoutReads() {
     long minimumPosition = Math.max(session.getKnownPosition(), options.minimumPosition().value());
     if (run.getError() != null || snapshotPolicy.isFreshEnough()) {
-      returnWithoutWrites(minimumPosition);
+      returnWithoutWrites(snapshotPolicy.selectUnreadPosition(minimumPosition));
       return;
     }
     var unused =
@@ -294,6 +317,21 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void commitAttempt(long snapshot) {
+    FenceCheck fenceCheck = keyedCall == null ? null : keyedCall.getFenceCheck();
+    if (fenceCheck == null) {
+      sendCommit(snapshot);
+      return;
+    }
+    fenceCheck.checkSnapshot(
+        snapshot,
+        () -> sendCommit(snapshot),
+        failure -> {
+          getContender().abandonTurn();
+          requireNonNull(keyedCall).failCall(failure, attempt.writes);
+        });
+  }
+
+  private void sendCommit(long snapshot) {
     var contention = new Contention(getReservationId(), !canRetry());
     var commit =
         new Commit(session, options, deadlineNanos, attempt.writes, contention, keyedCall, this);
@@ -309,9 +347,9 @@ final class TransactionRunner<T extends @Nullable Object>
       handleFailure(limitFailure);
       return;
     }
-    long passedMillis = attempt.getSnapshotTime().passedMillis();
-    if (keyedCall != null && passedMillis != 0) {
-      keyedCall.recordStart(new RecentPosition.PassedTime(passedMillis, attempt.getSnapshot()));
+    if (keyedCall != null && attempt.getSnapshotTime().passedMillis() != 0) {
+      keyedCall.recordStart(
+          RecentPosition.PassedTime.ofRead(attempt.getSnapshotTime(), attempt.getSnapshot()));
     }
     hasRequestedFirstChange = prefersFirstChange();
     if (hasRequestedFirstChange) {
@@ -420,7 +458,7 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   /**
-   * A fence changes nothing that the function has read, so it does not fail the last attempt. That
+   * A fence that does not end the call changes nothing that the function has read. The last attempt
    * commits at {@code keySnapshot}, where its key is unused, if its other reads still hold there.
    */
   private void validateCallerReads(long keySnapshot) {
@@ -519,7 +557,9 @@ final class TransactionRunner<T extends @Nullable Object>
     Runnable report =
         error == null
             ? () -> completeTransaction(Kind.READ_ONLY, snapshot)
-            : () -> result.completeExceptionally(error);
+            : () ->
+                result.completeExceptionally(
+                    isReadOnly ? error : Failures.wrapOutcomeOfOtherCall(error));
     if (keyedCall == null) {
       report.run();
     } else if (error != null) {

@@ -71,6 +71,7 @@ class FixedTransactionIdTest {
             .commitAttempt(
                 DEFAULT,
                 /* transactionId= */ null,
+                /* firstTransactionId= */ null,
                 /* readLogId= */ 1,
                 /* reservationId= */ 0,
                 List.of(Precondition.ofVersion(KEY, 0)),

@@ -114,7 +114,7 @@ class KeyReadGroupTest {
             IDEMPOTENT,
             tx -> readText(tx, FIRST_KEY).thenRun(() -> tx.put(FIRST_KEY, new byte[1])));
 
-    ReadRequest read = cluster.answerRead(SNAPSHOT, ABSENT, createValue("a"));
+    ReadRequest read = cluster.answerStartAndRead(SNAPSHOT, ABSENT, createValue("a"));
 
     assertThat(read.keys()).containsExactly(IDEMPOTENCY_KEY, FIRST_KEY);
     assertThat(cluster.acceptCommit().transaction().reads().keyHashes())
@@ -136,7 +136,7 @@ class KeyReadGroupTest {
             });
 
     byte[] record = new IdempotencyRecord(OptionalLong.empty(), null).encodeValue();
-    cluster.answerRead(SNAPSHOT, new VersionedValue(1, record), createValue("a"));
+    cluster.answerStartAndRead(SNAPSHOT, new VersionedValue(1, record), createValue("a"));
 
     assertThat(getValue(result).isDuplicate()).isTrue();
     assertThat(seenTexts).isEmpty();

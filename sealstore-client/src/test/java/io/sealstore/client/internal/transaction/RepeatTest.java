@@ -28,6 +28,7 @@ import io.sealstore.protocol.message.ClientMessage.CloseKeyReply.Status;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
@@ -37,7 +38,9 @@ import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.lang.management.ManagementFactory;
@@ -50,6 +53,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -70,7 +74,7 @@ class RepeatTest {
         cluster.client.runTransaction(
             OPTIONS.withMaxAttemptCount(1),
             tx -> tx.getSnapshotView().scan(ScanQuery.ofPartition(SEAT)));
-    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+    cluster.answerStartAndRead(LATER_SNAPSHOT, RECORD);
 
     assertThat(getValue(result).isDuplicate()).isTrue();
   }
@@ -80,7 +84,7 @@ class RepeatTest {
     var result =
         cluster.client.runTransaction(
             OPTIONS, tx -> tx.getSnapshotView().scan(ScanQuery.ofPartition(SEAT)));
-    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+    cluster.answerStartAndRead(LATER_SNAPSHOT, RECORD);
     ValidateRequest request = cluster.receiveRequest(ValidateRequest.class);
     cluster.sendReply(
         new ValidateReply(
@@ -97,7 +101,7 @@ class RepeatTest {
         cluster.client.runTransaction(
             OPTIONS.withReadMode(ReadMode.BARRIER).withMaxReadBytes(4096),
             RepeatTest::sellFreeSeat);
-    cluster.answerRead(LATER_SNAPSHOT, RECORD, ABSENT);
+    cluster.answerStartAndRead(LATER_SNAPSHOT, RECORD, ABSENT);
 
     assertThat(getValue(result).storedResult().orElseThrow()).hasSize(5000);
   }
@@ -106,7 +110,7 @@ class RepeatTest {
   void returnsDuplicateWhenLastAttemptLosesToItsOwnKey() {
     var result =
         cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
-    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(SNAPSHOT, ABSENT, ABSENT);
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ true);
     cluster.answerRead(LATER_SNAPSHOT, RECORD);
 
@@ -118,7 +122,7 @@ class RepeatTest {
   void commitsLastAttemptAtSnapshotAtWhichKeyWasAbsent() {
     var result =
         cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
-    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(SNAPSHOT, ABSENT, ABSENT);
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ true);
     cluster.answerRead(LATER_SNAPSHOT, ABSENT);
     long reserveId = cluster.receiveRequest(ReserveRequest.class).requestId();
@@ -147,9 +151,12 @@ class RepeatTest {
   @Test
   void omitsIdempotencyRecordFromRetry() {
     var result = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
-    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(SNAPSHOT, ABSENT, ABSENT);
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
     cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+    long requestId = cluster.receiveRequest(ValidateRequest.class).requestId();
+    cluster.sendReply(
+        new ValidateReply(requestId, LATER_SNAPSHOT, new Outcome(Verdict.COMMITTED, 0, 0)));
     cluster.acceptCommit();
 
     assertThat(getValue(result).retries()).singleElement().matches(retry -> retry.key().isEmpty());
@@ -159,7 +166,7 @@ class RepeatTest {
   void omitsIdempotencyRecordFromFailure() {
     var result =
         cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
-    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(SNAPSHOT, ABSENT, ABSENT);
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
     cluster.answerRead(SNAPSHOT, ABSENT);
     cluster.refuseRequest(ReserveRequest.class, Refusal.Reason.INVALID_REQUEST);
@@ -184,7 +191,7 @@ class RepeatTest {
     var lateRepeat = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
     long requestId = cluster.receiveRequest(CloseKeyRequest.class).requestId();
     cluster.sendReply(new CloseKeyReply(requestId, Status.CLOSED, restoredSnapshot, ABSENT));
-    cluster.answerRead(restoredSnapshot, ABSENT, ABSENT);
+    cluster.answerStartAndRead(restoredSnapshot, ABSENT, ABSENT);
     cluster.acceptCommit();
     assertThat(getValue(lateRepeat).kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
   }
@@ -192,7 +199,7 @@ class RepeatTest {
   @Test
   void omitsReservedIdempotencyRecordFromFailure() {
     var result = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
-    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(SNAPSHOT, ABSENT, ABSENT);
     long requestId = cluster.receiveRequest(CommitRequest.class).requestId();
     cluster.sendReply(
         new CommitReply(
@@ -245,7 +252,7 @@ class RepeatTest {
     CloseKeyRequest closure = cluster.answerClosure(Status.FORGOTTEN, ABSENT);
     cluster.acceptFence();
     var newRequest = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
-    cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(LATER_SNAPSHOT, ABSENT, ABSENT);
     TransactionRecord record = cluster.acceptCommit().transaction();
 
     assertThat(closure.key().deadlineMillis()).isEqualTo(ScriptedCluster.PASSED_MILLIS + 500);
@@ -298,7 +305,7 @@ class RepeatTest {
     var result = cluster.client.runTransaction(SHORT_OPTIONS, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
     cluster.acceptFence();
-    cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(LATER_SNAPSHOT, ABSENT, ABSENT);
     cluster.acceptCommit();
 
     assertThat(getValue(result).kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
@@ -315,14 +322,14 @@ class RepeatTest {
     TransactionRecord cancellation =
         cluster.answerCommit(verdict, 0, /* isFromLog= */ true).transaction();
     cluster.acceptFence();
-    cluster.answerRead(LATER_SNAPSHOT, ABSENT, createValue("held"));
+    cluster.answerStartAndRead(LATER_SNAPSHOT, ABSENT, createValue("held"));
     cluster.acceptFence();
 
     assertThat(cancellation)
         .isEqualTo(TransactionRecord.ofCancellation(first.id(), first.originPosition()));
     assertThat(getValue(repeat).value()).isFalse();
     var unused = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
-    cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(LATER_SNAPSHOT, ABSENT, ABSENT);
   }
 
   @Test
@@ -363,7 +370,7 @@ class RepeatTest {
     var result =
         cluster.client.runTransaction(
             OPTIONS.withReadMode(ReadMode.BARRIER), RepeatTest::sellFreeSeat);
-    cluster.answerRead(SNAPSHOT, ABSENT, createValue("held"));
+    cluster.answerStartAndRead(SNAPSHOT, ABSENT, createValue("held"));
     cluster.refuseRequest(CloseKeyRequest.class, Refusal.Reason.PERMISSION_DENIED);
 
     assertThat(getValue(result).value()).isFalse();
@@ -378,7 +385,7 @@ class RepeatTest {
       calls.add(
           cluster.client.commitConditionally(
               SHORT_OPTIONS, List.of(), writes -> writes.delete(SEAT)));
-      if (cluster.isNextRequest(ReadRequest.class)) {
+      while (cluster.isNextRequest(ReadRequest.class)) {
         cluster.answerRead(SNAPSHOT);
       }
       cluster.receiveRequest(CommitRequest.class);
@@ -393,13 +400,39 @@ class RepeatTest {
     assertThat(allocatedBytes / calls.size()).isLessThan(16 << 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitsRepeatsFromLogTimeIfBarrierHasSlowClock(boolean isKeyId) {
+    long logTimeMillis = ScriptedCluster.PASSED_MILLIS + 3_600_000;
+    var time =
+        new ReadTime(
+            ScriptedCluster.PASSED_MILLIS, logTimeMillis, Validity.NEVER, Validity.NEVER, false);
+    String id;
+    if (isKeyId) {
+      var keyId = cluster.client.createKeyId(OPTIONS);
+      long requestId = cluster.receiveRequest(ReadRequest.class).requestId();
+      cluster.sendReply(new ReadReply(requestId, SNAPSHOT, List.of(), time));
+      id = getValue(keyId);
+    } else {
+      var result = cluster.client.runTransaction(SHORT_OPTIONS, RepeatTest::sellFreeSeat);
+      cluster.answerRead(SNAPSHOT);
+      long requestId = cluster.receiveRequest(ReadRequest.class).requestId();
+      cluster.sendReply(new ReadReply(requestId, SNAPSHOT, List.of(ABSENT, ABSENT), time));
+      awaitTimeout();
+      id = getFailure(result, OutcomeUnknownException.class).getTransactionId().split("-", -1)[1];
+    }
+
+    assertThat(KeyId.parseId(id).key().deadlineMillis())
+        .isEqualTo(logTimeMillis + TransactionOptions.IDEMPOTENCY_KEY_RETENTION.toMillis());
+  }
+
   private TransactionRecord loseCommit() {
     return loseCommit(SHORT_OPTIONS);
   }
 
   private TransactionRecord loseCommit(TransactionOptions options) {
     var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
-    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerStartAndRead(SNAPSHOT, ABSENT, ABSENT);
     TransactionRecord record = awaitTimeout();
     getFailure(result, OutcomeUnknownException.class);
     return record;

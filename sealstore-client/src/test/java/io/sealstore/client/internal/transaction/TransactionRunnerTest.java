@@ -327,7 +327,7 @@ class TransactionRunnerTest {
     var result =
         cluster.client.runTransaction(
             DEFAULT.withIdempotencyKey("order-1"), TransactionRunnerTest::holdSeat);
-    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT, FREE);
+    cluster.answerStartAndRead(SNAPSHOT, VersionedValue.ABSENT, FREE);
     var record = cluster.answerCommit(Verdict.CONFLICT, recordKey.getHash(), true).transaction();
     cluster.answerRead(
         LATER_SNAPSHOT, new VersionedValue(POSITION, new byte[] {1, 0, 0, 0, 0, 0, 0, 0, 0}), FREE);

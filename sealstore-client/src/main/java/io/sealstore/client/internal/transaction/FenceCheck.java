@@ -1,0 +1,137 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps every attempt of a call from committing once a fence of its key has followed the call's
+ * start (rule 9). The start is a barrier that runs beside the first attempt, because a snapshot
+ * without one can precede the fence of a call that had already ended.
+ */
+final class FenceCheck {
+  private final Session session;
+  private final TransactionOptions options;
+  private final long deadlineNanos;
+  private final Key recordKey;
+  private final CompletableFuture<Position> start;
+
+  /** No write of the key lies between the start and this position. */
+  private long checkedPosition;
+
+  private long logId;
+
+  /** Sends the barrier. */
+  FenceCheck(Session session, TransactionOptions options, long deadlineNanos, Key recordKey) {
+    this.session = session;
+    this.options = options;
+    this.deadlineNanos = deadlineNanos;
+    this.recordKey = recordKey;
+    this.start =
+        new LatestPositionRead(session, options, deadlineNanos, /* minimumPosition= */ 0)
+            .startRequest()
+            .thenApply(this::recordStart);
+  }
+
+  /** Returns the failure of a call whose start a write of its unused key has followed. */
+  static NotAppliedException createRefusal() {
+    return new NotAppliedException(
+        Reason.ALREADY_REFUSED,
+        null,
+        "another call with the idempotency key has ended without a commit since this one began");
+  }
+
+  /** Returns the failure of a call whose start precedes the writes that the readers know. */
+  static NotAppliedException createHistoryFailure() {
+    return new NotAppliedException(
+        Reason.SNAPSHOT_TOO_OLD,
+        null,
+        "the writes of the idempotency key since the call began are no longer known");
+  }
+
+  boolean hasStart() {
+    return start.isDone();
+  }
+
+  void awaitStart(LongConsumer onStart, Consumer<RuntimeException> onFailure) {
+    awaitResult(start, position -> onStart.accept(position.value()), onFailure);
+  }
+
+  /** Runs {@code onUnwritten} if no write of the key lies between the start and the snapshot. */
+  void checkSnapshot(long snapshot, Runnable onUnwritten, Consumer<RuntimeException> onFailure) {
+    awaitStart(
+        startPosition -> {
+          if (snapshot <= checkedPosition) {
+            onUnwritten.run();
+          } else {
+            awaitResult(
+                new KeyValidation().startRequest(), position -> onUnwritten.run(), onFailure);
+          }
+        },
+        onFailure);
+  }
+
+  private Position recordStart(Position position) {
+    checkedPosition = position.value();
+    logId = session.environment.getLogId();
+    return position;
+  }
+
+  private static void awaitResult(
+      CompletableFuture<Position> result,
+      Consumer<Position> onResult,
+      Consumer<RuntimeException> onFailure) {
+    var unused =
+        result.handle((position, error) -> {
+          if (Failures.unwrapError(error) instanceof RuntimeException failure) {
+            onFailure.accept(failure);
+          } else {
+            onResult.accept(position);
+          }
+          return null;
+        });
+  }
+
+  /** Raises {@link #checkedPosition} to the end of the log. */
+  private final class KeyValidation extends SingleRequest<Position> {
+    KeyValidation() {
+      super(FenceCheck.this.session, options);
+      setDeadlineNanos(deadlineNanos);
+    }
+
+    @Override
+    protected ClientMessage createMessage(long requestId) {
+      var reads = new ReadSet(new long[] {recordKey.getHash()}, List.of());
+      return new ValidateRequest(requestId, priority, checkedPosition, reads);
+    }
+
+    @Override
+    protected long getLogId() {
+      return logId;
+    }
+
+    @Override
+    protected void handleReply(ClientMessage message) {
+      var reply = (ValidateReply) message;
+      Verdict verdict = reply.outcome().verdict();
+      if (verdict == Verdict.COMMITTED) {
+        checkedPosition = reply.snapshot();
+        result.complete(new Position(checkedPosition));
+      } else {
+        result.completeExceptionally(
+            verdict == Verdict.CONFLICT ? createRefusal() : createHistoryFailure());
+      }
+    }
+  }
+}
