@@ -136,9 +136,11 @@ class Client:
         if idempotency_key is None:
             outcome = run_attempts(function, Call(self._gateways, deadline, None))
         elif idempotency_key.deadline is None:
-            with self._histories.open_history(idempotency_key) as history:
-                lifetime_call = LifetimeCall(self._gateways, deadline, idempotency_key, history)
+            with self._histories.open_history(idempotency_key) as (history, is_late):
+                lifetime_call = LifetimeCall(self._gateways, deadline, idempotency_key, history, is_late)
                 outcome = lifetime_call.run_tracked(lambda: run_attempts(function, lifetime_call))
+                if isinstance(outcome, Result) and outcome.position is not None:
+                    self._histories.record_answer(idempotency_key)
         else:
             deadline_call = DeadlineCall(self._gateways, deadline, idempotency_key)
             try:
@@ -168,7 +170,7 @@ class Client:
 
     def open_named_feed(self, name: str) -> NamedFeed:
         """Returns the feed that `sealstore feed create` has named. Its first call fails if there is none."""
-        return NamedFeed(name, self._create_read_sender)
+        return NamedFeed(name, self._gateways, self._timeout_seconds)
 
     def _create_read_sender(self) -> ReadSender:
         return partial(self._gateways.send_request, deadline=Deadline(self._timeout_seconds))

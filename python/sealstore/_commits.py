@@ -27,7 +27,7 @@ class Call:
 
     def commit_writes(self, request: Json, read_id: str | None) -> Json:
         """Uses a new id only after the cluster has confirmed that no copy with the previous one can take effect."""
-        # The id of a call with a key must follow that key's fences, so it is fetched last.
+        # The id of a read can precede the fence of a call that has already ended.
         transaction_id = read_id if self.key is None else None
         while True:
             transaction_id = transaction_id or self._fetch_transaction_id()
@@ -67,13 +67,25 @@ class Call:
 class DeadlineCall(Call):
     """A call whose key has a deadline. The log decides among all of its requests, so each can be repeated."""
 
+    _is_key_invalid = False
+
     def commit_writes(self, request: Json, read_id: str | None) -> Json:
         return self.gateways.send_request("commit", request | self.encode_key(), self.deadline)
 
+    def roll_back(self, request: Json) -> Json | None:
+        try:
+            return super().roll_back(request)
+        except NotAppliedError as error:
+            self._is_key_invalid = error.reason == "invalid_request" and "storedResult" not in request
+            raise
+
     def convert_failure(self, error: NotAppliedError | OutcomeUnknownError) -> Exception:
-        """Only an outcome that the key stores holds for every call. A key that is invalid has none."""
-        if isinstance(error, NotAppliedError) and error.reason in (*CLOSED_KEY_REASONS, "out_of_bounds", "invalid_request"):
-            return error
+        """Only an outcome that the key stores holds for every call. A denial or an invalid key holds for this one."""
+        if isinstance(error, NotAppliedError):
+            is_rejected = self._is_key_invalid or error.reason == "permission_denied"
+            # The gateway of an unanswered copy may have accepted it.
+            if error.reason in (*CLOSED_KEY_REASONS, "out_of_bounds") or (is_rejected and not self.deadline.may_have_copy):
+                return error
         return create_unknown_error(encode_deadline_id(self.encode_key()), error)
 
 

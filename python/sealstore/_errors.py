@@ -10,7 +10,7 @@ class SealstoreError(Exception):
 class NotAppliedError(SealstoreError):
     """The call has had no effect and never will.
 
-    The reason is an error code of the HTTP API, or "timeout". The key, if there is one, is that of
+    The reason is an error code of the HTTP API, "timeout" or "cancelled". The key, if there is one, is that of
     the conflicting record or of the counter that is out of bounds. With "already_refused",
     stored_result is that of the call that was refused. retry is internal.
     """
@@ -36,11 +36,16 @@ class UnsentRequestError(NotAppliedError):
 class OutcomeUnknownError(SealstoreError):
     """A commit was sent, and may have taken effect or may still do so.
 
-    transaction_id is the argument of Client.resolve_outcome, or None for a deletion. If is_forgotten
-    is true, the cluster no longer knows the outcome, and the commit can no longer take effect.
+    transaction_id is the argument of Client.resolve_outcome, or None for a deletion or an
+    acknowledgement. If is_forgotten is true, the cluster no longer knows the outcome, and the commit
+    can no longer take effect.
     """
 
     def __init__(self, message: str = "", transaction_id: str | None = None, is_forgotten: bool = False) -> None:
         super().__init__(message)
         self.transaction_id = transaction_id
         self.is_forgotten = is_forgotten
+
+
+class RefusedCopyError(OutcomeUnknownError):
+    """Every gateway would now refuse the request, but an earlier copy may still take effect."""

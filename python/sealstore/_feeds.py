@@ -1,11 +1,10 @@
 """Named feeds."""
 
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import datetime
 
-from ._reads import ReadSender
+from ._gateways import Deadline, Gateways
 from ._values import Json, Key, Record, decode_key, decode_record, decode_time
 
 # An acknowledgement is a commit, which ends the next empty page.
@@ -37,9 +36,10 @@ class ChangePage:
 class NamedFeed:
     """A change feed whose position the cluster stores, for one thread at a time. It needs no closing."""
 
-    def __init__(self, name: str, create_sender: Callable[[], ReadSender]) -> None:
+    def __init__(self, name: str, gateways: Gateways, timeout_seconds: float) -> None:
         self._name = name
-        self._create_sender = create_sender
+        self._gateways = gateways
+        self._timeout_seconds = timeout_seconds
         self._page_end: Json = {}
         self._log: Json = {}
         self._has_unacknowledged_changes = False
@@ -47,7 +47,8 @@ class NamedFeed:
 
     def read_page(self) -> ChangePage:
         """Returns the next page, at first after the stored position, or an empty one after about a second."""
-        reply = self._create_sender()("read-feed", {"feed": self._name} | self._page_end | self._log)
+        request = {"feed": self._name} | self._page_end | self._log
+        reply = self._gateways.send_request("read-feed", request, Deadline(self._timeout_seconds))
         page = ChangePage(
             [decode_transaction(event) for event in reply["transactions"]],
             int(reply["position"]),
@@ -60,9 +61,13 @@ class NamedFeed:
         return page
 
     def acknowledge(self, position: int | None = None) -> None:
-        """Raises the stored position, by default past all pages so far. That of empty ones is stored every 5 s."""
+        """Raises the stored position, by default past all pages so far. That of empty ones is stored every 5 s.
+
+        Repeat the call after OutcomeUnknownError.
+        """
         if position is not None:
-            self._create_sender()("acknowledge-feed", {"feed": self._name, "position": str(position)} | self._log)
+            request = {"feed": self._name, "position": str(position)} | self._log
+            self._gateways.send_acknowledgement(request, Deadline(self._timeout_seconds))
         elif self._page_end and (
             self._has_unacknowledged_changes or time.monotonic() - self._acknowledgement_time >= IDLE_INTERVAL_SECONDS
         ):

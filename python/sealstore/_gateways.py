@@ -12,11 +12,12 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import cast
 from urllib.parse import urlsplit
 
-from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
+from ._errors import NotAppliedError, OutcomeUnknownError, RefusedCopyError, UnsentRequestError
 from ._tracing import get_trace_headers
 from ._values import Json, decode_key, decode_stored_result
 
@@ -47,6 +48,11 @@ SINGLE_COPY_REASONS = (*TRANSIENT_REASONS, "disk_full", "memory_full", "quota_ex
 # A node gives these before it handles the request, for its own roles, host name or credentials.
 NODE_REASONS = ("not_found", "foreign_origin", "permission_denied")
 
+# With one of these as its cause, a repeat of the request would have the same unknown outcome.
+LASTING_CAUSES = ("quota_exceeded", "already_refused", "idempotency_key_reused")
+
+WRITE_OPERATIONS = ("commit", "rollback", "acknowledge-feed", "delete-range", "delete-idempotency-keys")
+
 PROXY_SIZE_REFUSAL = {"error": "body_too_large", "outcome": "not_applied", "message": "a proxy limits the request size"}
 
 
@@ -61,6 +67,8 @@ class Deadline:
         self._backoff_seconds = MIN_BACKOFF_SECONDS
         self._last_failure: Exception | None = None
         self.silence_timeouts_by_index: dict[int, float] = {}
+        # Whether a write of this call has ended without an answer that holds for all of its copies.
+        self.may_have_copy = False
 
     def get_remaining_seconds(self) -> float:
         """Raises NotAppliedError once no time remains."""
@@ -145,7 +153,8 @@ class Gateway:
             key = decode_key(reply["key"]) if "key" in reply else None
             raise NotAppliedError(reply["error"], reply["message"], key, reply.get("retry"), decode_stored_result(reply))
         is_forgotten = isinstance(reply, dict) and reply.get("forgotten") is True
-        raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}", None, is_forgotten)
+        error_type = RefusedCopyError if isinstance(reply, dict) and reply.get("cause") in LASTING_CAUSES else OutcomeUnknownError
+        raise error_type(f"url={self._url}: status={response.status}, body={reply}", None, is_forgotten)
 
     def probe_health(self, timeout_seconds: float) -> bool:
         """Returns whether the gateway answers. A proxy reports a silent one with a status from 502 to 504."""
@@ -212,34 +221,38 @@ class Gateways:
         self, operation: str, body: Json, position: str, deadline: Deadline, timeout_seconds: float | None = None
     ) -> Json:
         """A repeat counts the records at position, which precedes the first copy, because that may have deleted them."""
-        may_have_copy = False
-        try:
+        with report_unknown_copies(operation, deadline):
             while True:
                 try:
                     return self.send_once(operation, body, deadline, timeout_seconds)
                 except (NotAppliedError, OutcomeUnknownError) as error:
-                    if isinstance(error, OutcomeUnknownError) or is_single_copy_refusal(error):
-                        may_have_copy = True
+                    if deadline.may_have_copy:
                         body = body | {"options": {"atPosition": position} | body.get("options", {})}
                     if not is_gateway_failure(error):
                         raise
                     deadline.wait_for_retry(error)
-        except NotAppliedError as error:
-            if may_have_copy:
-                raise OutcomeUnknownError(f"the deletion has failed, but another copy may take effect: {error}") from error
-            raise
+
+    def send_acknowledgement(self, body: Json, deadline: Deadline) -> Json:
+        with report_unknown_copies("acknowledge-feed", deadline):
+            return self.send_request("acknowledge-feed", body, deadline)
 
     def send_once(self, operation: str, body: Json, deadline: Deadline, timeout_seconds: float | None = None) -> Json:
-        """Sends the request to the first gateway that handles it, and leaves that after a failure or a timeout."""
+        """Sends the request to the first gateway that handles it, and leaves that after a failure or a timeout.
+
+        A denial stands if every other gateway refuses the request too, or cannot be reached.
+        """
         index = self._index
-        for _ in range(len(self._gateways) - 1):
+        refusal: NotAppliedError | None = None
+        for _ in self._gateways:
             try:
                 return self._post_request(index, operation, body, deadline, timeout_seconds)
             except NotAppliedError as error:
-                if error.reason not in NODE_REASONS:
+                is_denied = refusal is not None and refusal.reason == "permission_denied"
+                if error.reason not in NODE_REASONS and not (is_denied and isinstance(error, UnsentRequestError)):
                     raise
+                refusal = refusal if is_denied else error
             index = self._index = (index + 1) % len(self._gateways)
-        return self._post_request(index, operation, body, deadline, timeout_seconds)
+        raise cast(NotAppliedError, refusal)
 
     def close_connections(self) -> None:
         for gateway in self._gateways:
@@ -255,6 +268,8 @@ class Gateways:
         try:
             return self._gateways[index].post_request(operation, body, timeout_seconds, deadline)
         except (NotAppliedError, OutcomeUnknownError) as error:
+            if operation in WRITE_OPERATIONS and (isinstance(error, OutcomeUnknownError) or is_single_copy_refusal(error)):
+                deadline.may_have_copy = True
             is_silent = time.monotonic() - start_time >= timeout_seconds
             if is_silent:
                 deadline.silence_timeouts_by_index[index] = 2 * timeout_seconds
@@ -283,11 +298,22 @@ class Gateways:
                 return
 
 
+@contextmanager
+def report_unknown_copies(operation: str, deadline: Deadline) -> Iterator[None]:
+    """Lets NotAppliedError pass only if no copy of the write can take effect."""
+    try:
+        yield
+    except NotAppliedError as error:
+        if deadline.may_have_copy:
+            raise OutcomeUnknownError(f"operation={operation} has failed, but another copy may take effect: {error}") from error
+        raise
+
+
 def is_gateway_failure(error: NotAppliedError | OutcomeUnknownError) -> bool:
     """Returns whether another gateway, or the same one later, could give another answer."""
     if isinstance(error, NotAppliedError):
         return error.reason in TRANSIENT_REASONS and error.retry is None
-    return not error.is_forgotten
+    return not (error.is_forgotten or isinstance(error, RefusedCopyError))
 
 
 def is_single_copy_refusal(error: NotAppliedError) -> bool:

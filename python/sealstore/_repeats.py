@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import cast
 
+from ._attempt import MAX_ID_AGE_SECONDS
 from ._commits import CLOSED_KEY_REASONS, Call, create_unknown_error, resolve_outcome, select_stored_result
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways
@@ -27,6 +28,8 @@ class RequestHistory:
     def __init__(self, key: IdempotencyKey) -> None:
         self.key = key
         self.running_count = 0
+        # Those running calls that are not late. Late ones could keep the request open without end.
+        self.timely_call_count = 0
         self.start_request()
 
     def start_request(self) -> None:
@@ -38,13 +41,26 @@ class RequestHistory:
         self.applied_result: Result[None] | None = None
         self.has_unknown_report = False
         self.is_answered = False
+        # The position through which this client has deleted the key, or 0.
+        self.deleted_position = 0
+        self.has_commit_after_deletion = False
         # That of the last unknown report, or else of the first call.
         self.report_time = time.monotonic()
 
     def is_open(self) -> bool:
+        """A running call without a result can still end as unknown."""
+        return self.is_current() or (self.timely_call_count > 0 and self.applied_result is None)
+
+    def is_current(self) -> bool:
         """A repeat does not show its caller, so the answer to one caller leaves the others a lifetime for theirs."""
         is_recent = time.monotonic() - self.report_time < self.key.lifetime.total_seconds()
         return is_recent or (self.has_unknown_report and not self.is_answered)
+
+    def is_deleted(self) -> bool:
+        """Returns whether this client's deletion has ended the request, whose commits are resolved."""
+        if self.applied_result is None:
+            return self.deleted_position != 0 and not self.has_commit_after_deletion
+        return (self.applied_result.position or 0) <= self.deleted_position
 
     def matches_fingerprint(self, key: IdempotencyKey) -> bool:
         return len({convert_to_bytes(value) for value in (key.fingerprint, self.key.fingerprint) if value is not None}) < 2
@@ -67,18 +83,22 @@ class RequestHistories:
         self._histories_by_name: dict[str, list[RequestHistory]] = {}
 
     @contextmanager
-    def open_history(self, key: IdempotencyKey) -> Iterator[RequestHistory]:
+    def open_history(self, key: IdempotencyKey) -> Iterator[tuple[RequestHistory, bool]]:
+        """Also yields whether the call is late: only a running call, which has sent a commit, keeps its history open."""
         with HISTORY_LOCK:
             histories = self._histories_by_name.setdefault(key.name, [])
             history = next((other for other in histories if other.is_open() and other.matches_fingerprint(key)), None)
             if history is None:
                 histories.append(history := RequestHistory(key))
+            is_late = history.key_id is not None and not history.is_current()
             history.running_count += 1
+            history.timely_call_count += not is_late
         try:
-            yield history
+            yield history, is_late
         finally:
             with HISTORY_LOCK:
                 history.running_count -= 1
+                history.timely_call_count -= not is_late
                 # Each call also checks the name that has waited for longest.
                 for name in (next(iter(self._histories_by_name)), key.name):
                     self._remove_ended_histories(name)
@@ -88,8 +108,16 @@ class RequestHistories:
         with HISTORY_LOCK:
             for name in filter(is_deleted, self._histories_by_name):
                 for history in self._histories_by_name[name]:
-                    if history.applied_result and (history.applied_result.position or 0) <= through_position:
+                    history.deleted_position = max(history.deleted_position, through_position)
+                    history.has_commit_after_deletion = False
+                    if history.applied_result and history.is_deleted():
                         history.start_request()
+
+    def record_answer(self, key: IdempotencyKey) -> None:
+        """A call with key has a result, which also answers the key's earlier histories."""
+        with HISTORY_LOCK:
+            for history in self._histories_by_name[key.name]:
+                history.is_answered |= history.matches_fingerprint(key)
 
     def _remove_ended_histories(self, name: str) -> None:
         histories = [
@@ -104,14 +132,18 @@ class RequestHistories:
 class LifetimeCall(Call):
     """A call whose key has a lifetime."""
 
-    def __init__(self, gateways: Gateways, deadline: Deadline, key: IdempotencyKey, history: RequestHistory) -> None:
+    def __init__(self, gateways: Gateways, deadline: Deadline, key: IdempotencyKey, history: RequestHistory, is_late: bool) -> None:
         super().__init__(gateways, deadline, key)
         self._lifetime_seconds = key.lifetime.total_seconds()
         self._history = history
+        self._is_late = is_late
+        # The id with which the call began, and until a commit uses it, its time and reply.
+        self._first_id: str | None = None
+        self._unused_ids: tuple[float, Json] | None = None
 
     def encode_key(self) -> Json:
         """A running call becomes a repeat once an overlapping one has applied, or may have."""
-        is_repeat = self._history.has_unknown_report or self._history.applied_result is not None
+        is_repeat = self._is_late or self._history.has_unknown_report or self._history.applied_result is not None
         return super().encode_key() | ({"idempotencyKeyId": self._history.key_id} if is_repeat else {})
 
     def run_tracked(self, run_attempts: Callable[[], Result[T] | BaseException]) -> Result[T] | BaseException:
@@ -121,6 +153,10 @@ class LifetimeCall(Call):
         try:
             try:
                 duplicate = self._resolve_earlier_calls() if is_repeat else None
+                if duplicate is None:
+                    # A refusal of another call after this id ends every attempt of this one.
+                    self._unused_ids = self._fetch_ids()
+                    self._first_id = self._unused_ids[1]["transactionId"]
                 outcome = run_attempts() if duplicate is None else cast(Result[T], duplicate)
             except OutcomeUnknownError as error:
                 if not error.is_forgotten or not (history.has_unknown_report or history.applied_result):
@@ -131,8 +167,6 @@ class LifetimeCall(Call):
             if history.key_id is None:
                 raise
             history.record_unknown_report(error.is_forgotten)
-            if not is_repeat:
-                raise
             joined_id = ID_SEPARATOR.join([*history.stored_results_by_unknown_id.copy(), history.key_id])
             raise create_unknown_error(joined_id, error) from error
         except NotAppliedError:
@@ -143,14 +177,17 @@ class LifetimeCall(Call):
             if isinstance(outcome, Result) and outcome.position is not None:
                 history.applied_result = Result(outcome.position, True, outcome.stored_result, None)
                 history.stored_results_by_unknown_id.clear()
-                history.is_answered = True
             elif is_repeat:
                 history.record_refusal()
         return outcome
 
+    def _fetch_ids(self) -> tuple[float, Json]:
+        return time.monotonic(), self.gateways.send_request("transaction-id", encode_idempotency_key(self.key), self.deadline)
+
     def _fetch_transaction_id(self) -> str:
-        limit_time = time.monotonic() + self._lifetime_seconds
-        reply = self.gateways.send_request("transaction-id", encode_idempotency_key(self.key), self.deadline)
+        ids, self._unused_ids = self._unused_ids, None
+        fetch_time, reply = ids if ids and time.monotonic() - ids[0] < MAX_ID_AGE_SECONDS else self._fetch_ids()
+        limit_time = fetch_time + self._lifetime_seconds
         with HISTORY_LOCK:
             if limit_time < self._history.limit_time:
                 self._history.key_id, self._history.log_id = reply["idempotencyKeyId"], reply["logId"]
@@ -158,12 +195,15 @@ class LifetimeCall(Call):
         return str(reply["transactionId"])
 
     def _send_commit(self, request: Json) -> Json:
+        if request["transactionId"] != self._first_id:
+            request = request | {"firstTransactionId": self._first_id}
         try:
             return super()._send_commit(request)
         except NotAppliedError:
             raise
         except BaseException as error:
             self._history.stored_results_by_unknown_id[request["transactionId"]] = select_stored_result(request)
+            self._history.has_commit_after_deletion = True
             if not isinstance(error, OutcomeUnknownError):
                 self._history.record_unknown_report(is_forgotten=False)
             raise
@@ -173,6 +213,10 @@ class LifetimeCall(Call):
         history = self._history
         earlier_ids = history.stored_results_by_unknown_id.copy()
         self._resolve_commits()
+        with HISTORY_LOCK:
+            if history.is_deleted():
+                history.start_request()
+                return None
         earlier_result, key_id = history.applied_result, history.key_id
         try:
             if reply := self.roll_back({}):

@@ -7,8 +7,8 @@ from contextlib import suppress
 from typing import cast
 
 from ._attempt import Attempt
-from ._commits import Call
-from ._errors import NotAppliedError, SealstoreError
+from ._commits import CLOSED_KEY_REASONS, Call
+from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
 from ._transaction import Transaction
 from ._values import Result, T, decode_result
 
@@ -45,7 +45,7 @@ def run_attempt(
     except BaseException as error:
         if is_interruption(error):
             raise
-        failure = error
+        failure = wrap_outcome_of_other_call(error)
     if transaction._attempt.read_failure is not None:
         raise transaction._attempt.read_failure
     options = transaction._attempt.encode_options()
@@ -61,14 +61,29 @@ def run_attempt(
                 raise
             failure = error
     if call.key is not None:
-        is_result_stored = failure is None and call.key.deadline is not None
-        if reply := call.roll_back(options | (stored_result if is_result_stored else {})):
+        stored_result = stored_result if failure is None and call.key.deadline is not None else {}
+        try:
+            reply = call.roll_back(options | stored_result)
+        except NotAppliedError as error:
+            if not stored_result or error.reason not in INVALID_WRITE_REASONS:
+                raise
+            failure, reply = error, call.roll_back(options)
+        if reply:
             return decode_result(reply, value)
     elif has_queued:
         # After a failure, the lease ends the turn.
         with suppress(SealstoreError):
             call.gateways.send_once("rollback", options, call.deadline)
     return Result(None, False, None, value) if failure is None else failure
+
+
+def wrap_outcome_of_other_call(error: BaseException) -> BaseException:
+    """A caller would take the id or the key's outcome of a call that the function has made for that of its own."""
+    if not (isinstance(error, OutcomeUnknownError) or isinstance(error, NotAppliedError) and error.reason in CLOSED_KEY_REASONS):
+        return error
+    failure = NotAppliedError("cancelled", f"the function has raised the failure of another call: {error}")
+    failure.__cause__ = error
+    return failure
 
 
 def is_interruption(error: BaseException) -> bool:

@@ -13,7 +13,7 @@ from sealstore import Client, Key, OutcomeUnknownError
 
 URL = os.environ["SEALSTORE_URL"]
 TIMEOUT_SECONDS = 120
-WRITE_PATHS = ("/v1/commit", "/v1/rollback", "/v1/outcome", "/v1/delete-range", "/v1/delete-idempotency-keys")
+WRITE_PATHS = ("/v1/commit", "/v1/rollback", "/v1/outcome", "/v1/delete-range", "/v1/delete-idempotency-keys", "/v1/acknowledge-feed")
 FORGOTTEN_REPLY = (504, b'{"error": "outcome_unknown", "outcome": "unknown", "forgotten": true}')
 
 

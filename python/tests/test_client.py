@@ -108,13 +108,19 @@ class ClientTest(ClusterCase):
         self.assertEqual(self.client.run_transaction(self.read_around_transfer).value, (b"80", None))
 
     def test_passes_on_any_type_of_exception_from_one_snapshot(self):
-        for error in (NotAppliedError("conflict", ""), OutcomeUnknownError(), SystemExit()):
+        for error, expected_type in (
+            (NotAppliedError("conflict", ""), NotAppliedError),
+            (OutcomeUnknownError(), NotAppliedError),
+            (SystemExit(), SystemExit),
+        ):
 
             def raise_after_reads(tx):
                 self.assertEqual(self.read_around_transfer(tx), (b"80", None))
                 raise error
 
-            self.assertRaises(type(error), self.client.run_transaction, raise_after_reads)
+            with self.assertRaises(expected_type) as failure:
+                self.client.run_transaction(raise_after_reads)
+            self.assertIs(failure.exception.__cause__ if isinstance(error, OutcomeUnknownError) else failure.exception, error)
 
     def test_commits_nothing_on_hold_that_expires_after_its_read(self):
         reads = (lambda tx: tx.get(self.seat), lambda tx: tx.scan("python-test", self.partition))

@@ -67,25 +67,33 @@ class ContentionTest(unittest.TestCase):
 
         self.assertEqual(int(self.client.get_records([self.hot_key])[0].value), commit_count + 1)
 
-    def test_commits_while_other_calls_poll_its_idempotency_key(self):
+    def test_commits_only_after_other_calls_have_stopped_refusing_its_idempotency_key(self):
         key = IdempotencyKey(self.partition)
-        stop_event = threading.Event()
+        stop_event, poll_event = threading.Event(), threading.Event()
 
         def poll_key():
             while not stop_event.is_set():
                 self.client.run_transaction(lambda tx: None, idempotency_key=key)
+                poll_event.set()
+
+        def increment_after_polls(tx):
+            # Each poller can have had one call in flight when this one began.
+            for _ in range(2 * WRITER_COUNT + 1):
+                poll_event.clear()
+                poll_event.wait()
+            self.increment_value(tx, FUNCTION_SECONDS)
 
         with ThreadPoolExecutor(2 * WRITER_COUNT) as executor:
             pollers = [executor.submit(poll_key) for _ in range(2 * WRITER_COUNT)]
             try:
-                result = self.client.run_transaction(
-                    lambda tx: self.increment_value(tx, FUNCTION_SECONDS), idempotency_key=key
-                )
+                with self.assertRaisesRegex(NotAppliedError, "already_refused"):
+                    self.client.run_transaction(increment_after_polls, idempotency_key=key)
             finally:
                 stop_event.set()
             for poller in pollers:
                 poller.result()
 
+        result = self.client.run_transaction(lambda tx: self.increment_value(tx, FUNCTION_SECONDS), idempotency_key=key)
         self.assertFalse(result.is_duplicate)
         self.assertEqual(self.client.get_records([self.hot_key])[0].value, b"1")
 

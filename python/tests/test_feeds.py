@@ -1,8 +1,8 @@
 """Needs the feed python-feed, of the table python-feed."""
 
-from cluster_case import ClusterCase
+from cluster_case import ClusterCase, deny_request, drop_reply
 
-from sealstore import Key, NotAppliedError, Record
+from sealstore import Key, NotAppliedError, OutcomeUnknownError, Record
 
 FEED = "python-feed"
 
@@ -36,6 +36,12 @@ class NamedFeedTest(ClusterCase):
 
         transactions = read_through(self.client.open_named_feed(FEED), second)
         self.assertEqual([(each.position, each.deletes) for each in transactions], [(second, [key])])
+
+    def test_reports_unknown_outcome_of_acknowledgement_with_unanswered_copy(self):
+        feed = self.connect_with_faults([drop_reply, deny_request, deny_request]).open_named_feed(FEED)
+        position = feed.read_page().position
+        self.assertRaises(OutcomeUnknownError, feed.acknowledge, position)
+        self.assertRaises(NotAppliedError, feed.acknowledge, position)
 
     def test_refuses_unknown_feed(self):
         with self.assertRaisesRegex(NotAppliedError, "feed=unknown does not exist"):

@@ -132,6 +132,15 @@ class GatewaysTest(unittest.TestCase):
             with self.assertRaisesRegex(NotAppliedError, f"^reason={reason}"):
                 self.create_client(node, node).get_counter(KEY)
 
+    def test_reports_denial_while_other_gateway_is_down(self):
+        reply = json.dumps({"error": "permission_denied", "outcome": "not_applied", "message": ""}).encode()
+        url = f"http://127.0.0.1:{self.start_server(status=403, reply=reply).server_port}"
+        with socket.socket() as closed_socket:
+            closed_socket.bind(("127.0.0.1", 0))
+            client = Client([url, f"http://127.0.0.1:{closed_socket.getsockname()[1]}"], timeout_seconds=TIMEOUT_SECONDS)
+            with self.assertRaisesRegex(NotAppliedError, "^reason=permission_denied"):
+                client.get_counter(KEY)
+
     def test_sends_no_deletion_on_connection_that_gateway_has_closed(self):
         server = self.start_server(reply=b'{"deletedCount": 7}')
         client = self.create_client(server)

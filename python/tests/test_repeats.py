@@ -3,10 +3,11 @@
 import itertools
 import json
 import time
+from contextlib import suppress
 from datetime import datetime, timedelta, timezone
 from unittest import mock
 
-from cluster_case import FORGOTTEN_REPLY, ClusterCase, compute_crc32c, create_refusal, deny_request, drop_reply, forward_request
+from cluster_case import FORGOTTEN_REPLY, ClusterCase, compute_crc32c, create_refusal, deny_request, drop_reply, forward_request, post_request
 from sealstore import IdempotencyKey, NotAppliedError, OutcomeUnknownError
 
 SHORT_LIFETIME = timedelta(seconds=1)
@@ -59,13 +60,13 @@ class DeadlineKeyTest(PaymentCase):
         self.assertEqual(self.client.run_transaction(copy_value, idempotency_key=self.key).value, b"current")
 
     def test_leaves_key_unused_after_read_is_refused_for_quota_or_grant(self):
-        for status, reason in ((429, "quota_exceeded"), (403, "permission_denied")):
+        for status, reason, error_type in ((429, "quota_exceeded", OutcomeUnknownError), (403, "permission_denied", NotAppliedError)):
             key = self.create_deadline_key(reason)
 
             def refuse_read(path, body):
                 return create_refusal(status, reason) if path == "/v1/read" else forward_request(path, body)
 
-            with mock.patch("cluster_case.forward_request", refuse_read), self.assertRaises(OutcomeUnknownError):
+            with mock.patch("cluster_case.forward_request", refuse_read), self.assertRaises(error_type):
                 self.connect_with_faults([]).run_transaction(self.sell_seat, idempotency_key=key)
             self.delete_record(self.seat)
             self.assertTrue(self.client.run_transaction(self.sell_seat, idempotency_key=key).value)
@@ -99,6 +100,19 @@ class DeadlineKeyTest(PaymentCase):
             transaction_id = self.pay_with_unknown_outcome(client, timeout_seconds=0.1).transaction_id
             self.assertEqual([self.client.resolve_outcome(transaction_id) for _ in range(2)], [position] * 2)
             self.assertRaises(ValueError, self.client.resolve_outcome, transaction_id[:-2])
+
+    def test_reports_invalid_key_only_without_unanswered_copy(self):
+        rejections = itertools.repeat(lambda _: create_refusal(400, "invalid_request"))
+        self.assertRaisesRegex(NotAppliedError, "invalid_request", self.add_payment, self.connect_with_faults(rejections))
+        self.pay_with_unknown_outcome(self.connect_with_faults(itertools.chain([drop_reply], rejections)))
+
+    def test_returns_commit_to_repeat_whose_stored_result_is_too_large(self):
+        self.add_payment(self.client)
+        self.assert_single_payment(self.client.run_transaction(lambda tx: tx.set_stored_result(bytes(70_000)), idempotency_key=self.key))
+
+    def test_sends_request_beyond_quota_once(self):
+        reply = json.dumps({"error": "outcome_unknown", "outcome": "unknown", "cause": "quota_exceeded"}).encode()
+        self.pay_with_unknown_outcome(self.connect_with_faults([lambda _: (504, reply)]))
 
     def test_commits_nothing_after_deadline(self):
         self.key = self.create_deadline_key(duration=SHORT_LIFETIME)
@@ -187,6 +201,35 @@ class ExpiredKeyTest(PaymentCase):
         self.wait_for_expiry(self.key.lifetime)
         self.assertFalse(self.add_payment(client).is_duplicate)
 
+    def test_commits_new_request_long_after_deletion_of_key_with_unknown_outcome(self):
+        self.key = IdempotencyKey(self.partition, lifetime=2 * SHORT_LIFETIME)
+        client = self.connect_with_faults([drop_reply, deny_request])
+        self.pay_with_unknown_outcome(client)
+        client.delete_idempotency_key(self.partition)
+        self.wait_for_expiry(self.key.lifetime)
+        self.assertFalse(self.add_payment(client).is_duplicate)
+        self.assertEqual(self.client.get_counter(self.counter), 160)
+
+    def test_commits_no_repeat_beside_call_that_outlasts_lifetime(self):
+        def repeat_after_lifetime(forward):
+            forward()
+            self.wait_for_expiry()
+            with suppress(OutcomeUnknownError):
+                self.add_payment(client)
+
+        client = self.connect_with_faults([repeat_after_lifetime])
+        self.add_payment(client)
+        self.assertEqual(self.client.get_counter(self.counter), 80)
+
+    def test_commits_no_delayed_request_without_id_after_forgotten_repeat(self):
+        key_fields = {"idempotencyKey": self.partition, "idempotencyLifetimeMillis": 1000}
+        payment = key_fields | {"additions": [{"key": {"table": "python-test", "partitionKey": self.partition}, "delta": 80}]}
+        key_id = post_request("transaction-id", key_fields)[1]["idempotencyKeyId"]
+        self.wait_for_expiry()
+        repeat_id = post_request("transaction-id", {})[1]["transactionId"]
+        for request in (payment | {"idempotencyKeyId": key_id, "transactionId": repeat_id}, payment):
+            self.assertTrue(post_request("commit", request)[1].get("forgotten"))
+
     def test_commits_no_repeat_after_lifetime_but_later_request(self):
         client = self.connect_with_faults([lambda _: None, deny_request])
         self.pay_with_unknown_outcome(client)
@@ -212,6 +255,11 @@ class LifetimeKeyTest(PaymentCase):
         with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
             client.run_transaction(self.sell_seat, idempotency_key=key)
         self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
+
+    def test_resolves_commit_of_concurrent_call_by_id_of_first_call(self):
+        _, error = self.sell_seat_with_unknown_outcome(lambda _: None, self.key)
+        position = self.client.run_transaction(self.sell_seat, idempotency_key=self.key).position
+        self.assertEqual(self.client.resolve_outcome(error.transaction_id), position)
 
     def test_refuses_repeat_if_other_request_has_reused_its_deleted_key(self):
         key, other_key = (IdempotencyKey(self.partition, fingerprint=value) for value in ("sale", "other"))

@@ -26,6 +26,7 @@ export class Attempt {
   #position?: string;
   #transactionId?: string;
   #lastRead: Promise<unknown> = Promise.resolve();
+  #pendingReadCount = 0;
 
   constructor(gateways: Gateways, deadline: Deadline, retryToken: string | null) {
     this.#gateways = gateways;
@@ -52,7 +53,11 @@ export class Attempt {
     });
   }
 
-  /** Waits for reads that the function has not awaited, so that the read set has all that it can have seen. */
+  hasPendingReads(): boolean {
+    return this.#pendingReadCount > 0;
+  }
+
+  /** Waits for reads that the function has not awaited, so that the attempt has its last token. */
   async waitForReads(): Promise<void> {
     await this.#lastRead;
   }
@@ -73,7 +78,8 @@ export class Attempt {
 
   /** Concurrent reads run in turn, because each needs the position and the token of the previous one. */
   #queueRead<Result>(read: () => Promise<Result>): Promise<Result> {
-    const result = this.#lastRead.then(read);
+    this.#pendingReadCount++;
+    const result = this.#lastRead.then(read).finally(() => this.#pendingReadCount--);
     this.#lastRead = result.catch(() => undefined);
     return result;
   }

@@ -22,6 +22,7 @@ import {
   type Bytes,
   type Counter,
   checkOptions,
+  convertInteger,
   decodeCounter,
   decodeRecord,
   encodeKey,
@@ -135,19 +136,15 @@ export class Client {
   /** Yields the committed transactions in log order, and an empty page about once a second. */
   async *readChanges(options: ChangeFeedOptions = {}): AsyncGenerator<ChangePage> {
     checkOptions(options, "after", "tables", "partitionPrefix");
-    const { position, logId } =
+    const start =
       options.after ?? (await this.#createReadSender()<{ position: string; logId: string }>("position", {}));
-    yield* readChanges(
-      this.#gateways,
-      { position: BigInt(position), logId: BigInt(logId) },
-      options,
-      this.#timeoutMillis,
-    );
+    const after = { position: convertInteger("position", start.position), logId: convertInteger("logId", start.logId) };
+    yield* readChanges(this.#gateways, after, options, this.#timeoutMillis);
   }
 
   /** Returns the feed that `sealstore feed create` has named. Its first call fails if there is none. */
   openNamedFeed(name: string): NamedFeed {
-    return new NamedFeed(name, () => this.#createReadSender());
+    return new NamedFeed(name, this.#gateways, this.#timeoutMillis);
   }
 
   #createReadSender(): ReadSender {

@@ -1,7 +1,7 @@
 import type { Deadline } from "./deadline.js";
-import { hasReason, isGatewayFailure, isSingleCopyRefusal, OutcomeUnknownError } from "./errors.js";
+import { hasReason, isGatewayFailure, isSingleCopyRefusal, NotAppliedError, OutcomeUnknownError } from "./errors.js";
 import type { Gateways, RequestBody } from "./gateways.js";
-import { type Bytes, copyBytes, encodeBytes, encodeInteger, type JsonBytes } from "./values.js";
+import { type Bytes, checkOptions, copyBytes, encodeBytes, encodeInteger, type JsonBytes } from "./values.js";
 
 /** Of all calls with this name, at most one commits. The first outcome is final, even a refusal. */
 export interface IdempotencyKey {
@@ -18,13 +18,15 @@ export interface CommitReply {
   storedResult?: JsonBytes;
 }
 
-/** Only an outcome that the key stores holds for every call with it. A key that is invalid has none. */
-const FINAL_KEY_REASONS = ["already_refused", "idempotency_key_reused", "out_of_bounds", "invalid_request"];
+/** Only an outcome that the key stores holds for every call with it. */
+const FINAL_KEY_REASONS = ["already_refused", "idempotency_key_reused", "out_of_bounds"];
 
-export function encodeIdempotencyKey({ name, deadline, fingerprint }: IdempotencyKey): RequestBody {
+export function encodeIdempotencyKey(key: IdempotencyKey): RequestBody {
+  const { name, deadline, fingerprint } = key;
   if (!(deadline instanceof Date)) {
     throw new TypeError(`idempotencyKey.deadline=${deadline} is not a Date`);
   }
+  checkOptions(key, "name", "deadline", "fingerprint");
   return {
     idempotencyKey: copyBytes(name).toString(),
     idempotencyDeadlineMillis: encodeInteger("deadline", deadline.getTime()),
@@ -34,10 +36,19 @@ export function encodeIdempotencyKey({ name, deadline, fingerprint }: Idempotenc
 }
 
 /** Returns the failure of a call with an idempotency key, another copy of which may still commit. */
-export function convertKeyFailure(name: string, error: unknown): unknown {
-  return hasReason(error, ...FINAL_KEY_REASONS)
+export function convertKeyFailure(name: string, error: unknown, deadline: Deadline): unknown {
+  return hasReason(error, ...FINAL_KEY_REASONS) || (hasReason(error, "permission_denied") && !deadline.mayHaveCopy)
     ? error
     : new OutcomeUnknownError(`the outcome of idempotencyKey=${name} is unknown: ${error}`, { cause: error });
+}
+
+/** A caller would take the id or the key's outcome of a call that the function has made for that of its own. */
+export function wrapOutcomeOfOtherCall(error: unknown): unknown {
+  if (!(error instanceof OutcomeUnknownError || hasReason(error, "already_refused", "idempotency_key_reused"))) {
+    return error;
+  }
+  const message = `the function has thrown the failure of another call: ${error}`;
+  return new NotAppliedError({ error: "cancelled", message }, error);
 }
 
 /** Commits without an idempotency key. A new id is used only once no copy with the previous one can take effect. */

@@ -11,6 +11,8 @@ export class Deadline {
   /** For each gateway that was silent during this call, the longer timeout of its next request. */
   readonly silenceTimeoutsByIndex = new Map<number, number>();
   lastFailure: unknown;
+  /** Whether a write of this call has ended without an answer that holds for all of its copies. */
+  mayHaveCopy = false;
   readonly #timeoutMillis: number;
   readonly #endMillis: number;
   #backoffMillis = MIN_BACKOFF_MILLIS;

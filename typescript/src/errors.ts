@@ -21,7 +21,7 @@ export class SealstoreError extends Error {}
 /** The call has had no effect and never will. */
 export class NotAppliedError extends SealstoreError {
   override readonly name = "NotAppliedError";
-  /** An error code of the HTTP API, or "timeout". */
+  /** An error code of the HTTP API, "timeout" or "cancelled". */
   readonly reason: string;
   /** The key of the conflicting record, or of the counter that is out of bounds. */
   readonly key?: Key;
@@ -46,7 +46,7 @@ export class UnsentRequestError extends NotAppliedError {}
 /** A commit was sent, and may have taken effect or may still do so. */
 export class OutcomeUnknownError extends SealstoreError {
   override readonly name = "OutcomeUnknownError";
-  /** The argument of Client.resolveOutcome. A call with an idempotency key has none: repeat that call. */
+  /** The argument of Client.resolveOutcome. Without one, repeat the call. */
   readonly transactionId?: string;
   /** Whether the cluster no longer knows the outcome. The commit can then no longer take effect. */
   readonly isForgotten: boolean;
@@ -60,12 +60,19 @@ export class OutcomeUnknownError extends SealstoreError {
   }
 }
 
+/** Every gateway would now refuse the request, but an earlier copy may still take effect. */
+class RefusedCopyError extends OutcomeUnknownError {}
+
+/** With one of these as its cause, a repeat of the request would have the same unknown outcome. */
+const LASTING_CAUSES = ["quota_exceeded", "already_refused", "idempotency_key_reused"];
+
 /** Returns the failure that the body of a gateway's error describes. */
 export function decodeFailure(url: URL, body: string): SealstoreError {
-  const failure: Refusal & { outcome?: string; forgotten?: boolean } = JSON.parse(body);
+  const failure: Refusal & { outcome?: string; forgotten?: boolean; cause?: string } = JSON.parse(body);
+  const UnknownError = LASTING_CAUSES.includes(failure.cause ?? "") ? RefusedCopyError : OutcomeUnknownError;
   return failure.outcome === "not_applied"
     ? new NotAppliedError(failure)
-    : new OutcomeUnknownError(`url=${url}: ${body}`, { isForgotten: failure.forgotten === true });
+    : new UnknownError(`url=${url}: ${body}`, { isForgotten: failure.forgotten === true });
 }
 
 export function hasReason(error: unknown, ...reasons: string[]): error is NotAppliedError {
@@ -76,7 +83,7 @@ export function hasReason(error: unknown, ...reasons: string[]): error is NotApp
 export function isGatewayFailure(error: unknown): boolean {
   return hasReason(error, "overloaded", "unavailable")
     ? error.retry === undefined
-    : error instanceof OutcomeUnknownError && !error.isForgotten;
+    : error instanceof OutcomeUnknownError && !error.isForgotten && !(error instanceof RefusedCopyError);
 }
 
 /** Returns whether a copy of the refused request, which a proxy may have sent, could take effect. */

@@ -1,6 +1,6 @@
 import { randomInt } from "node:crypto";
 import type { Deadline } from "./deadline.js";
-import { hasReason, isGatewayFailure } from "./errors.js";
+import { hasReason, isGatewayFailure, isSingleCopyRefusal, OutcomeUnknownError, UnsentRequestError } from "./errors.js";
 import type { Gateway } from "./gateway.js";
 
 /** The time after which a silent gateway is left. Within a call, it doubles whenever it passes at that gateway. */
@@ -11,6 +11,8 @@ const MAX_SILENCE_TIMEOUT_MILLIS = 60_000;
 
 /** A node gives these before it handles the request, for its own roles, host name or credentials. */
 const NODE_REASONS = ["not_found", "foreign_origin", "permission_denied"];
+
+const WRITE_OPERATIONS = ["commit", "rollback", "acknowledge-feed"];
 
 export interface RequestBody {
   /** A retryToken, even a null one, makes the request a part of a transaction that the gateway retries. */
@@ -64,8 +66,12 @@ export class Gateways {
     }
   }
 
-  /** Uses the first gateway that handles the request, and leaves that after a failure or a timeout. */
+  /**
+   * Uses the first gateway that handles the request, and leaves that after a failure or a timeout. A denial stands if
+   * every other gateway refuses the request too, or cannot be reached.
+   */
   async #runExchange<Result>(exchange: Exchange<Result>, deadline: Deadline): Promise<Result> {
+    let denial: unknown;
     for (let index = this.#index, count = 1; ; index = this.#index, count++) {
       if (this.#isClosed) {
         throw new Error("the client is closed");
@@ -79,12 +85,16 @@ export class Gateways {
       try {
         return await exchange(this.#gateways[index] as Gateway, silenceMillis);
       } catch (error) {
-        const isUnhandled = hasReason(error, ...NODE_REASONS) && count < this.#gateways.length;
+        denial ??= hasReason(error, "permission_denied") ? error : undefined;
+        const isUnhandled = hasReason(error, ...NODE_REASONS) || (denial && error instanceof UnsentRequestError);
         if (isUnhandled || isGatewayFailure(error)) {
           this.#index = (index + 1) % this.#gateways.length;
         }
         if (isUnhandled) {
-          continue;
+          if (count < this.#gateways.length) {
+            continue;
+          }
+          throw denial ?? error;
         }
         // A timer can fire a millisecond early.
         if (performance.now() - startMillis >= silenceMillis - 1) {
@@ -115,18 +125,24 @@ export class Gateways {
 }
 
 function createPost<Reply>(operation: string, body: RequestBody, deadline: Deadline): Exchange<Reply> {
-  return (gateway, silenceMillis) => {
+  return async (gateway, silenceMillis) => {
     const remainingMillis = deadline.getRemainingMillis();
     const options = {
       ...body.options,
       timeoutMillis: silenceMillis,
       remainingMillis: body.options?.retryToken === undefined ? undefined : remainingMillis,
     };
-    return gateway.fetchReply({
-      path: `/v1/${operation}`,
-      body: JSON.stringify({ ...body, options }),
-      silenceMillis,
-      signal: AbortSignal.timeout(remainingMillis),
-    });
+    try {
+      return await gateway.fetchReply({
+        path: `/v1/${operation}`,
+        body: JSON.stringify({ ...body, options }),
+        silenceMillis,
+        signal: AbortSignal.timeout(remainingMillis),
+      });
+    } catch (error) {
+      deadline.mayHaveCopy ||=
+        WRITE_OPERATIONS.includes(operation) && (error instanceof OutcomeUnknownError || isSingleCopyRefusal(error));
+      throw error;
+    }
   };
 }

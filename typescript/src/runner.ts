@@ -6,12 +6,13 @@ import {
   convertKeyFailure,
   encodeIdempotencyKey,
   type IdempotencyKey,
+  wrapOutcomeOfOtherCall,
 } from "./commits.js";
 import type { Deadline } from "./deadline.js";
 import { hasReason, NotAppliedError, type Retry } from "./errors.js";
 import type { Gateways, RequestBody } from "./gateways.js";
 import { Transaction } from "./transaction.js";
-import { decodeBytes } from "./values.js";
+import { decodeBytes, type JsonBytes } from "./values.js";
 
 /** A duplicate has only what the first commit stored. The position is undefined without writes. */
 export type TransactionResult<Value> =
@@ -36,10 +37,10 @@ export class TransactionRunner<Value> {
 
   async runTransaction(): Promise<TransactionResult<Value>> {
     const outcome = await this.#runAttempts().catch((error) => {
-      throw this.#key ? convertKeyFailure(this.#key.name, error) : error;
+      throw this.#key ? convertKeyFailure(this.#key.name, error, this.#deadline) : error;
     });
     if (outcome.status === "rejected") {
-      throw outcome.reason;
+      throw wrapOutcomeOfOtherCall(outcome.reason);
     }
     return outcome.value;
   }
@@ -105,16 +106,36 @@ export class TransactionRunner<Value> {
     }
     if (this.#key) {
       const storedResult = run.status === "fulfilled" ? transaction.storedResult : undefined;
-      const request = { ...attempt.encodeOptions(), ...this.#key.fields, storedResult };
-      const reply = await this.#sendRequest<CommitReply>("rollback", request);
-      if (reply.duplicate) {
-        return { status: "fulfilled", value: decodeResult(reply, undefined as Value) };
+      const request = { ...attempt.encodeOptions(), ...this.#key.fields };
+      const outcome = await this.#rollBack(request, storedResult);
+      if (outcome) {
+        return outcome;
       }
     } else if (hasQueued) {
       // After a failure, the lease ends the turn.
       await Promise.allSettled([this.#gateways.sendOnce("rollback", attempt.encodeOptions(), this.#deadline)]);
     }
     return run.status === "rejected" ? run : { status: "fulfilled", value: { isDuplicate: false, value: run.value } };
+  }
+
+  /** Closes the key. Returns its commit or the failure of the request's fields, if there is one. */
+  async #rollBack(
+    request: RequestBody,
+    storedResult?: JsonBytes,
+  ): Promise<PromiseSettledResult<TransactionResult<Value>> | undefined> {
+    try {
+      const reply = await this.#sendRequest<CommitReply>("rollback", { ...request, storedResult });
+      return reply.duplicate ? { status: "fulfilled", value: decodeResult(reply, undefined as Value) } : undefined;
+    } catch (reason) {
+      if (storedResult !== undefined && hasReason(reason, "invalid_request", "body_too_large")) {
+        return (await this.#rollBack(request)) ?? { status: "rejected", reason };
+      }
+      // An invalid key has no outcome, but the gateway of an unanswered copy may have accepted it.
+      if (hasReason(reason, "invalid_request") && !this.#deadline.mayHaveCopy) {
+        return { status: "rejected", reason };
+      }
+      throw reason;
+    }
   }
 
   /** The log decides among all requests with an idempotency key, so each of those can simply be repeated. */

@@ -81,7 +81,7 @@ export class Transaction {
     this.#writesByKey.set(formatKey(key), {
       key: copyKey(key),
       value: copyBytes(value),
-      expiryFields: expiry && encodeExpiry(expiry),
+      expiryFields: expiry === undefined || expiry === null ? undefined : encodeExpiry(expiry),
     });
   }
 
@@ -112,6 +112,11 @@ export class Transaction {
   /** @internal */
   endTransaction(): void {
     this.#hasEnded = true;
+    if (this.#attempt.hasPendingReads()) {
+      this.lateCallError = new Error(
+        "the transaction has ended during a read; its function must await all of its work",
+      );
+    }
   }
 
   /** @internal */
@@ -148,6 +153,10 @@ export class Transaction {
 }
 
 function encodeExpiry(expiry: Expiry): Record<string, string> {
+  checkOptions(expiry, "timeToLiveMillis", "expiryTime");
+  if ("timeToLiveMillis" in expiry && "expiryTime" in expiry) {
+    throw new TypeError("expiry has both timeToLiveMillis and expiryTime");
+  }
   return "expiryTime" in expiry
     ? { expiryTimeMillis: encodeInteger("expiryTime", expiry.expiryTime.getTime()) }
     : { timeToLiveMillis: encodeInteger("timeToLiveMillis", expiry.timeToLiveMillis) };

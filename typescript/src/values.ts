@@ -78,6 +78,11 @@ export function encodeInteger(name: string, value: number | bigint): string {
   return value.toString();
 }
 
+/** Returns the integer that a caller has stored, exactly or as a decimal string. */
+export function convertInteger(name: string, value: number | bigint | string): bigint {
+  return BigInt(typeof value === "string" && /^-?\d+$/.test(value) ? value : encodeInteger(name, value as bigint));
+}
+
 /** Throws unless `options` has only `names`, because a misspelled bound or idempotency key would be ignored. */
 export function checkOptions(options: object, ...names: string[]): void {
   if (typeof options !== "object") {

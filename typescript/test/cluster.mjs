@@ -61,10 +61,10 @@ export function refuseRequest(response, status, error) {
   response.writeHead(status).end(JSON.stringify({ error, outcome: "not_applied", message: "" }));
 }
 
-/** Returns a client whose commits, rollbacks and lookups meet `faults` in turn, and then pass. */
+/** Returns a client whose writes and lookups meet `faults` in turn, and then pass. */
 export async function connectWithFaults(context, ...faults) {
   const url = await startProxy(context, (path, forwardRequest, response) => {
-    const fault = /commit|rollback|outcome/.test(path) ? faults.shift() : undefined;
+    const fault = /commit|rollback|outcome|acknowledge/.test(path) ? faults.shift() : undefined;
     return (fault ?? relayReply)(forwardRequest, response);
   });
   return connectClient(context, url);

@@ -68,9 +68,9 @@ test("reports no refusal of a repeat with an idempotency key as final", async (c
 });
 
 test("leaves an idempotency key unused after a read was refused for a quota or a grant", async (context) => {
-  for (const [status, reason] of [
-    [429, "quota_exceeded"],
-    [403, "permission_denied"],
+  for (const [status, reason, name] of [
+    [429, "quota_exceeded", "OutcomeUnknownError"],
+    [403, "permission_denied", "NotAppliedError"],
   ]) {
     const key = createPartition().createKey("seat");
     const url = await startProxy(context, (path, forwardRequest, response) =>
@@ -79,12 +79,38 @@ test("leaves an idempotency key unused after a read was refused for a quota or a
     const sellSeat = async (transaction) => transaction.put(key, (await transaction.get(key)) ?? "sold");
     const options = { idempotencyKey: createIdempotencyKey() };
 
-    await assert.rejects(connectClient(context, url).runTransaction(sellSeat, options), {
-      name: "OutcomeUnknownError",
-    });
+    await assert.rejects(connectClient(context, url).runTransaction(sellSeat, options), { name });
 
     assert.equal((await connectClient(context).runTransaction(sellSeat, options)).isDuplicate, false);
   }
+});
+
+test("reports an invalid idempotency key only without an unanswered copy", async (context) => {
+  const key = createPartition().createKey("seat");
+  const reject = (_, response) => refuseRequest(response, 400, "invalid_request");
+  const client = await connectWithFaults(context, reject, reject, dropReply, reject, reject);
+  const options = { idempotencyKey: createIdempotencyKey() };
+  const sellSeat = () => client.runTransaction((transaction) => transaction.put(key, "sold"), options);
+
+  await assert.rejects(sellSeat(), { reason: "invalid_request" });
+  await assert.rejects(sellSeat(), { name: "OutcomeUnknownError" });
+
+  const storeLargeResult = (transaction) => transaction.setStoredResult(Buffer.alloc(70_000));
+  assert.equal((await client.runTransaction(storeLargeResult, options)).isDuplicate, true);
+});
+
+test("reports an unknown outcome of an acknowledgement with an unanswered copy", async (context) => {
+  const feed = (await connectWithFaults(context, dropReply, denyRequest, denyRequest)).openNamedFeed("unknown");
+
+  await assert.rejects(feed.acknowledge(1n), { name: "OutcomeUnknownError" });
+  await assert.rejects(feed.acknowledge(1n), { reason: "permission_denied" });
+});
+
+test("reports a denial while another gateway is down", async (context) => {
+  const url = await startProxy(context, (_, __, response) => denyRequest(_, response));
+  const client = connectClient(context, [url, "http://127.0.0.1:1"]);
+
+  await assert.rejects(client.getCounter(createPartition().createKey("sales")), { reason: "permission_denied" });
 });
 
 test("passes silent, broken and unsuitable gateways", async (context) => {

@@ -1,10 +1,10 @@
 // Runs each argument after the partition as a transaction of cases.txt, and prints its result.
 import { setTimeout } from "node:timers/promises";
-import { Client, Key, NotAppliedError } from "@sealstore/client";
+import { Client, Key, NotAppliedError, OutcomeUnknownError } from "@sealstore/client";
 
 const TABLE = "conformance";
 const [partition, ...cases] = process.argv.slice(2);
-const deadline = new Date(Date.now() + 3_600_000);
+const startMillis = Date.now();
 const client = new Client(process.env.SEALSTORE_URL, { timeoutMillis: 120_000 });
 
 class CallerError extends Error {}
@@ -46,6 +46,8 @@ async function runOperation(tx, isFirstAttempt, [name, ...values]) {
     tx.setStoredResult(decodeToken(values[0]));
   } else if (name === "interfere" && isFirstAttempt) {
     await runCase(["put", ...values].join(" "));
+  } else if (name === "call" && isFirstAttempt) {
+    await runTransaction(values.join(" ").replaceAll(",", ";"));
   } else if (name === "sleep") {
     await setTimeout(Number(values[0]));
   } else if (name === "throw") {
@@ -54,9 +56,10 @@ async function runOperation(tx, isFirstAttempt, [name, ...values]) {
   return [];
 }
 
-async function runCase(line) {
+async function runTransaction(line) {
   const operations = line.split("; ").map((operation) => operation.split(" "));
-  const [firstName, keyName, fingerprint] = operations[0];
+  const [firstName, keyName, fingerprint, kind] = operations[0];
+  const deadline = new Date(startMillis + (kind === "later" ? 3_660_000 : 3_600_000));
   const idempotencyKey = firstName === "key" ? { name: partition + keyName, deadline, fingerprint } : undefined;
   let attemptCount = 0;
   const runAttempt = async (tx) => {
@@ -67,12 +70,19 @@ async function runCase(line) {
     }
     return reads;
   };
+  const result = await client.runTransaction(runAttempt, { idempotencyKey });
+  return result.isDuplicate ? `duplicate ${encodeToken(result.storedResult)}` : [...result.value, "ok"].join(" ");
+}
+
+async function runCase(line) {
   try {
-    const result = await client.runTransaction(runAttempt, { idempotencyKey });
-    return result.isDuplicate ? `duplicate ${encodeToken(result.storedResult)}` : [...result.value, "ok"].join(" ");
+    return await runTransaction(line);
   } catch (error) {
     if (error instanceof NotAppliedError) {
       return error.reason;
+    }
+    if (error instanceof OutcomeUnknownError) {
+      return "unknown";
     }
     if (error instanceof CallerError) {
       return "thrown";

@@ -6,7 +6,7 @@ import time
 from datetime import datetime, timedelta, timezone
 from urllib.parse import unquote_to_bytes
 
-from sealstore import Client, IdempotencyKey, Key, NotAppliedError
+from sealstore import Client, IdempotencyKey, Key, NotAppliedError, OutcomeUnknownError
 
 TABLE = "conformance"
 PARTITION = sys.argv[1]
@@ -52,6 +52,8 @@ def run_operation(tx, is_first_attempt, name, *arguments):
         tx.set_stored_result(decode_token(arguments[0]))
     elif name == "interfere" and is_first_attempt:
         run_case(" ".join(["put", *arguments]))
+    elif name == "call" and is_first_attempt:
+        run_transaction(" ".join(arguments).replace(",", ";"))
     elif name == "sleep":
         time.sleep(int(arguments[0]) / 1000)
     elif name == "throw":
@@ -59,10 +61,26 @@ def run_operation(tx, is_first_attempt, name, *arguments):
     return []
 
 
+def create_idempotency_key(name, fingerprint, kind=None):
+    deadline = {None: DEADLINE, "later": DEADLINE + timedelta(seconds=60), "lifetime": None}[kind]
+    return IdempotencyKey(PARTITION + name, fingerprint, deadline=deadline)
+
+
 def run_case(line):
+    try:
+        return run_transaction(line)
+    except NotAppliedError as error:
+        return error.reason
+    except OutcomeUnknownError:
+        return "unknown"
+    except CallerError:
+        return "thrown"
+
+
+def run_transaction(line):
     operations = [operation.split() for operation in line.split(";")]
     first = operations[0]
-    key = IdempotencyKey(PARTITION + first[1], first[2], deadline=DEADLINE) if first[0] == "key" else None
+    key = create_idempotency_key(*first[1:]) if first[0] == "key" else None
     attempt_count = 0
 
     def run_attempt(tx):
@@ -70,12 +88,7 @@ def run_case(line):
         attempt_count += 1
         return [read for operation in operations for read in run_operation(tx, attempt_count == 1, *operation)]
 
-    try:
-        result = CLIENT.run_transaction(run_attempt, idempotency_key=key)
-    except NotAppliedError as error:
-        return error.reason
-    except CallerError:
-        return "thrown"
+    result = CLIENT.run_transaction(run_attempt, idempotency_key=key)
     return f"duplicate {encode_token(result.stored_result)}" if result.is_duplicate else " ".join([*result.value, "ok"])
 
 

@@ -14,11 +14,14 @@ import java.util.stream.IntStream;
  * <pre>
  * get KEY... | scan PREFIX LIMIT | counter KEY (outside of the transaction)
  * put KEY VALUE [TIME_TO_LIVE_MILLIS] | delete KEY | add KEY DELTA MINIMUM MAXIMUM
- * key NAME FINGERPRINT (first, an idempotency key with a deadline) | result VALUE
+ * key NAME FINGERPRINT [later | lifetime] (first, an idempotency key) | result VALUE
+ * call OPERATION, ... (another transaction, in the first attempt, whose failure the function throws)
  * interfere KEY VALUE (another transaction's put, in the first attempt) | sleep MILLIS | throw
  * </pre>
  *
- * <p>Keys are sort keys. Bytes are percent-encoded; {@code ~} is empty, and {@code -} is absent.
+ * <p>All idempotency keys have one deadline, or a {@code later} one, or a {@code lifetime} if the
+ * client supports that. Keys are sort keys. Bytes are percent-encoded; {@code ~} is empty, and
+ * {@code -} is absent.
  */
 final class ClientConformance {
   static final Path DIRECTORY = Path.of("src/test/resources/conformance").toAbsolutePath();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.Transaction;
@@ -49,37 +50,45 @@ class JavaConformanceTest {
   }
 
   private String runCase(String line) {
+    try {
+      return runTransaction(line);
+    } catch (NotAppliedException e) {
+      return e.getReason().name().toLowerCase(Locale.ROOT);
+    } catch (OutcomeUnknownException _) {
+      return "unknown";
+    } catch (UnsupportedOperationException _) {
+      return "thrown";
+    }
+  }
+
+  private IdempotencyKey createIdempotencyKey(String[] words) {
+    IdempotencyKey key = IdempotencyKey.of(partition + words[1]).withFingerprint(words[2]);
+    if (words.length == 3) {
+      return key.withDeadline(deadline);
+    }
+    return words[3].equals("later") ? key.withDeadline(deadline.plusSeconds(60)) : key;
+  }
+
+  private String runTransaction(String line) {
     List<String[]> operations =
         Stream.of(line.split("; ")).map(operation -> operation.split(" ")).toList();
     String[] first = operations.getFirst();
     TransactionOptions options =
-        first[0].equals("key")
-            ? OPTIONS.withIdempotencyKey(
-                IdempotencyKey.of(partition + first[1])
-                    .withDeadline(deadline)
-                    .withFingerprint(first[2]))
-            : OPTIONS;
+        first[0].equals("key") ? OPTIONS.withIdempotencyKey(createIdempotencyKey(first)) : OPTIONS;
     var attemptCount = new AtomicInteger();
-    try {
-      TransactionResult<List<String>> result =
-          client.runTransaction(
-              options,
-              transaction -> {
-                boolean isFirstAttempt = attemptCount.incrementAndGet() == 1;
-                List<String> reads = new ArrayList<>();
-                operations.forEach(
-                    words -> runOperation(transaction, isFirstAttempt, words, reads));
-                reads.add("ok");
-                return reads;
-              });
-      return result.isDuplicate()
-          ? "duplicate " + encodeToken(result.storedResult().orElseThrow())
-          : String.join(" ", result.value());
-    } catch (NotAppliedException e) {
-      return e.getReason().name().toLowerCase(Locale.ROOT);
-    } catch (UnsupportedOperationException _) {
-      return "thrown";
-    }
+    TransactionResult<List<String>> result =
+        client.runTransaction(
+            options,
+            transaction -> {
+              boolean isFirstAttempt = attemptCount.incrementAndGet() == 1;
+              List<String> reads = new ArrayList<>();
+              operations.forEach(words -> runOperation(transaction, isFirstAttempt, words, reads));
+              reads.add("ok");
+              return reads;
+            });
+    return result.isDuplicate()
+        ? "duplicate " + encodeToken(result.storedResult().orElseThrow())
+        : String.join(" ", result.value());
   }
 
   private void runOperation(
@@ -122,6 +131,12 @@ class JavaConformanceTest {
       case "interfere" -> {
         if (isFirstAttempt) {
           var _ = runCase("put " + words[1] + " " + words[2]);
+        }
+      }
+      case "call" -> {
+        if (isFirstAttempt) {
+          var _ =
+              runTransaction(String.join(" ", words).substring("call ".length()).replace(',', ';'));
         }
       }
       case "sleep" -> sleepFor(Long.parseLong(words[1]));
