@@ -1,6 +1,6 @@
 # repeat-oracle-joins-two-requests
 
-**Open,** in the simulator's oracle. **Found by** seed 9752 on `b200a79f`.
+**Found by** seed 9752 on `b200a79f`.
 
 **How it showed.** "operation=470 of client-1 is a duplicate of position=372:0, whose key was deleted before it began".
 
@@ -10,8 +10,9 @@
 2. Call 446 began 71 ms after it, while it still ran. That is more than a lifetime, so the client counted a new request. It found the key and returned a duplicate.
 3. Call 470 began after the key's expiry. It was the first repeat of call 434, so it resolved that commit and returned its result.
 
-That answer follows the [rules for repeats](../../../docs/client.md#keys-with-a-lifetime), and prevents a second commit. `HistoryOracle` keeps one entry per client, key and fingerprint, and so took the duplicate of call 446 as the answer to call 434.
+We first blamed the oracle. It was right: by the [rules for repeats](../../../docs/client.md#keys-with-a-lifetime), the result of call 446 had freed the key.
 
-**Fix.** None was made. A duplicate should clear `unansweredKeys` only if its call belongs to the request with the unknown outcome.
+**Fix.** In [the client](../requests/clients-free-key-returns-old-duplicate.md). `RepeatOracle` is also stricter than before. It accepts the duplicate of an expired key only for a commit that a call of the same request has made or was told of,
+and only after the log has found the limit of that same key passed. A commit and "forgotten" now answer a request too.
 
-**Test.** None. `scripts/simulate --seed 9752` reproduces it on that commit.
+**Test.** Those of the client's fix, and the mutant `answered-key-stays-duplicate`.
