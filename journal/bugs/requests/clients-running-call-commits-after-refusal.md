@@ -12,4 +12,4 @@
 
 **Cost.** Only for keys with a lifetime. Java sends one more keyless read beside the first attempt, and one validation before the commit of a retry. Python fetches its id before the function instead of after it, so a call without writes has one more round trip. A call fails with `SNAPSHOT_TOO_OLD` once the readers no longer know the writes since its start. A writer cannot commit while other calls keep refusing its key.
 
-**Tests.** `RepeatScenarioTest.refusesRunningCallsThatPrecedeRefusal` and `refusesLaterAttemptOfCallerOnlyAfterRefusal`, four conformance cases, two Java mutants, and `rule9_running_call_passes_fence`. The tests of a writer beside pollers now use a key that stores refusals; with a plain key they expect the refusal.
+**Tests.** `RunningCallScenarioTest.refusesRunningCallsThatPrecedeRefusal` and `refusesLaterAttemptOfCallerOnlyAfterRefusal`, four conformance cases, two Java mutants, and `rule9_running_call_passes_fence`. The tests of a writer beside pollers now use a key that stores refusals; with a plain key they expect the refusal.

@@ -10,4 +10,4 @@
 
 **Cost.** The lookup of a commit that has not applied also closes the key. After the lifetime it is "forgotten" instead of empty.
 
-**Tests.** `RepeatScenarioTest.resolvesCommitOfConcurrentCallByIdOfFirstCall`, and the Python test of the same name.
+**Tests.** `RunningCallScenarioTest.resolvesCommitOfConcurrentCallByIdOfFirstCall`, and the Python test of the same name.

@@ -15,7 +15,6 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
-import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
@@ -212,65 +211,6 @@ class RepeatScenarioTest {
 
     assertThat(awaitFailure(call)).hasMessageContaining("ALREADY_REFUSED");
     assertThat(countSales()).isZero();
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void refusesRunningCallsThatPrecedeRefusal(Refusal refusal) {
-    putSeat();
-    var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
-    MessageRule commits = holdCommitsOfFirstClient();
-    var slowStage = new CompletableFuture<Boolean>();
-    var calls =
-        List.of(
-            sellConditionally(first, OPTIONS),
-            sellInFunction(first, OPTIONS),
-            first.runTransaction(OPTIONS, tx -> slowStage.thenRun(() -> addSale(tx))));
-    cluster.waitUntil(() -> commits.getHeldMessages().size() == 2, OPTIONS.timeout());
-    cluster.runFor(Duration.ofMillis(50));
-
-    refuseCall(refusal);
-    commits.releaseMessages();
-    slowStage.complete(true);
-
-    for (var call : calls) {
-      assertThat(awaitFailure(call)).hasMessageContaining("ALREADY_REFUSED");
-    }
-    assertThat(countSales()).isZero();
-  }
-
-  @Test
-  void commitsConditionallyFromOriginThatPrecedesEarlierRefusal() {
-    var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
-    refuseCall(Refusal.NO_WRITES);
-
-    assertThat(awaitKind(sellConditionally(first, OPTIONS))).isEqualTo(Kind.COMMITTED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesLaterAttemptOfCallerOnlyAfterRefusal(boolean isRefused) {
-    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
-    assertThat(awaitFailure(commitAttempt(firstId, firstId, Precondition.ofPresence(SEAT))))
-        .hasMessageContaining("CONDITION_FAILED");
-    if (isRefused) {
-      refuseCall(Refusal.NO_WRITES);
-    }
-    String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
-
-    var _ = awaitFailure(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT)));
-
-    assertThat(countSales()).isEqualTo(isRefused ? 0 : 1);
-  }
-
-  @Test
-  void resolvesCommitOfConcurrentCallByIdOfFirstCall() {
-    var _ = holdCommitsOfFirstClient();
-    var unknown = (OutcomeUnknownException) awaitFailure(sellConditionally(first, SHORT_OPTIONS));
-    var commit = cluster.waitForResult(sellConditionally(second, OPTIONS));
-
-    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, unknown.getTransactionId())))
-        .contains(commit.position());
   }
 
   @Test
@@ -545,18 +485,6 @@ class RepeatScenarioTest {
     interference.run();
     commits.releaseMessages();
     return call;
-  }
-
-  private CompletableFuture<?> commitAttempt(String id, String firstId, Precondition read) {
-    return SnapshotClient.of(first)
-        .commitAttempt(
-            OPTIONS.withIdempotencyKey(KEY.withoutRepeatTracking()),
-            id,
-            firstId,
-            first.getLogId(),
-            /* reservationId= */ 0,
-            List.of(read),
-            RepeatScenarioTest::addSale);
   }
 
   private long countSales() {

@@ -240,9 +240,11 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   /** Ends a call without an id, which has found the stored fence of a forgotten request. */
   void reportStoredFence() {
     String detail =
-        "a request with idempotencyKey=%s was forgotten, and this may be its delayed copy;"
+        "a request with idempotencyKey="
+            + key.name()
+            + " was forgotten, and this may be its delayed copy;"
             + " a new request needs a transactionId or another key";
-    reportUnknownOutcome(formatKeyId(), detail.formatted(key.name()), /* isForgotten= */ true);
+    reportUnknownOutcome(formatKeyId(), detail, /* isForgotten= */ true);
   }
 
   private void reportEndOfRequest() {

@@ -1,0 +1,156 @@
+package io.sealstore.simulator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.SnapshotClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call whose key has a lifetime is still running when another call with that key ends. */
+class RunningCallScenarioTest {
+  private static final Key SOLD = Key.of("sold", "event");
+  private static final Key SEAT = Key.of("seat", "17");
+  private static final IdempotencyKey KEY =
+      IdempotencyKey.of("payment").withLifetime(Duration.ofSeconds(5));
+  private static final TransactionOptions OPTIONS =
+      TransactionOptions.DEFAULT.withIdempotencyKey(KEY);
+  private static final TransactionOptions SHORT_OPTIONS =
+      OPTIONS.withTimeout(Duration.ofMillis(100));
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0));
+
+  private final SimulatedClient firstClient = cluster.connectClient();
+  private final AsyncSealstoreClient first = firstClient.getApi();
+  private final AsyncSealstoreClient second = cluster.connectClient().getApi();
+
+  @Test
+  void refusesRunningCallsThatPrecedeRefusal() {
+    var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    MessageRule commits = holdCommitsOfFirstClient();
+    var slowStage = new CompletableFuture<Boolean>();
+    var calls =
+        List.of(
+            sellConditionally(first, OPTIONS),
+            sellInFunction(first, OPTIONS),
+            first.runTransaction(OPTIONS, tx -> slowStage.thenRun(() -> addSale(tx))));
+    cluster.waitUntil(() -> commits.getHeldMessages().size() == 2, OPTIONS.timeout());
+    cluster.runFor(Duration.ofMillis(50));
+
+    refuseCall();
+    commits.releaseMessages();
+    slowStage.complete(true);
+
+    for (var call : calls) {
+      assertThat(awaitFailure(call)).hasMessageContaining("ALREADY_REFUSED");
+    }
+    assertThat(countSales()).isZero();
+  }
+
+  @Test
+  void commitsConditionallyFromOriginThatPrecedesEarlierRefusal() {
+    var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    refuseCall();
+
+    assertThat(awaitKind(sellConditionally(first, OPTIONS))).isEqualTo(Kind.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesLaterAttemptOfCallerOnlyAfterRefusal(boolean isRefused) {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    assertThat(awaitFailure(commitAttempt(firstId, firstId, Precondition.ofPresence(SEAT))))
+        .hasMessageContaining("CONDITION_FAILED");
+    if (isRefused) {
+      refuseCall();
+    }
+    String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+
+    var _ = awaitFailure(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT)));
+
+    assertThat(countSales()).isEqualTo(isRefused ? 0 : 1);
+  }
+
+  @Test
+  void resolvesCommitOfConcurrentCallByIdOfFirstCall() {
+    var _ = holdCommitsOfFirstClient();
+    var unknown = (OutcomeUnknownException) awaitFailure(sellConditionally(first, SHORT_OPTIONS));
+    var commit = cluster.waitForResult(sellConditionally(second, OPTIONS));
+
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, unknown.getTransactionId())))
+        .contains(commit.position());
+  }
+
+  private void refuseCall() {
+    assertThat(awaitKind(second.runTransaction(OPTIONS, _ -> completedFuture(false))))
+        .isEqualTo(Kind.READ_ONLY);
+  }
+
+  private MessageRule holdCommitsOfFirstClient() {
+    return cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.senderId().equals(firstClient.getId()) && sent.message() instanceof CommitRequest);
+  }
+
+  private CompletableFuture<?> commitAttempt(String id, String firstId, Precondition read) {
+    return SnapshotClient.of(first)
+        .commitAttempt(
+            OPTIONS.withIdempotencyKey(KEY.withoutRepeatTracking()),
+            id,
+            firstId,
+            first.getLogId(),
+            /* reservationId= */ 0,
+            List.of(read),
+            RunningCallScenarioTest::addSale);
+  }
+
+  private long countSales() {
+    return cluster.waitForResult(second.runReadOnly(tx -> tx.getCounter(SOLD))).value();
+  }
+
+  private Kind awaitKind(CompletableFuture<? extends TransactionResult<?>> call) {
+    return cluster.waitForResult(call).kind();
+  }
+
+  private Throwable awaitFailure(CompletableFuture<?> call) {
+    return cluster.waitForResult(call.handle((_, failure) -> failure));
+  }
+
+  private static CompletableFuture<? extends TransactionResult<?>> sellConditionally(
+      AsyncSealstoreClient client, TransactionOptions options) {
+    return client.commitConditionally(options, List.of(), RunningCallScenarioTest::addSale);
+  }
+
+  private static CompletableFuture<TransactionResult<Boolean>> sellInFunction(
+      AsyncSealstoreClient client, TransactionOptions options) {
+    return client.runTransaction(
+        options,
+        tx -> {
+          addSale(tx);
+          return completedFuture(true);
+        });
+  }
+
+  private static void addSale(WriteOperations writes) {
+    writes.addToCounter(SOLD, 1, /* minimum= */ 0);
+  }
+}
