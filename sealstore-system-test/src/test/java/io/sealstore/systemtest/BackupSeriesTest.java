@@ -502,7 +502,8 @@ class BackupSeriesTest {
             manifest.lastTimeMillis(),
             manifest.initialBytes(),
             manifest.witness(),
-            manifest.endsInRestore());
+            manifest.endsInRestore(),
+            manifest.lostRanges());
     var envelope = new Envelope<>(BackupManifest.class, 4, new DiskOwner("", "backup"));
     DurableFiles.replaceFile(generation.resolve("manifest"), envelope.encode(changedManifest));
   }

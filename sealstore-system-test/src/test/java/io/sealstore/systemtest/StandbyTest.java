@@ -2,7 +2,12 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +127,55 @@ class StandbyTest {
       assertThat(Files.readAllLines(lostFile)).singleElement().asString().contains("\"lost\"");
       assertThat(east.fetchStatus().at("/replication/mode").asString()).isEqualTo("deposed");
     }
+  }
+
+  @Test
+  void restoreKeepsRefusingPositionThatFailoverHasLost() throws Exception {
+    Key seat = Key.of("seat", "a");
+    Path backup = directory.resolve("backup");
+    Position copied;
+    Position lost;
+    try (var east = createCluster("east");
+        var west = createCluster("west")) {
+      east.startNodes();
+      startWithOptions(west, "--for-standby");
+      try (var client = east.connectClient()) {
+        copied = putRecord(client, seat);
+        runStandby(west, "start", "--primary", east.getClusterFile()).assertSuccess();
+        west.killNodes();
+        lost = putRecord(client, seat);
+      }
+      east.killNodes();
+      west.startNodes();
+      runStandby(west, "promote", "--force", "--confirm-primary-stopped").assertSuccess();
+      west.runSubcommand("backup", "--to", backup).assertSuccess();
+    }
+
+    try (var restored = createCluster("restored")) {
+      restored.startNodes();
+      restored
+          .runSubcommand("restore", "--from", backup, "--position", lost.value())
+          .assertFailure("lost in a forced failover");
+      restored.runSubcommand("restore", "--from", backup).assertSuccess();
+      try (var client = restored.connectClient()) {
+        var options = TransactionOptions.DEFAULT;
+        assertThat(
+                client.runReadOnly(options.withMinimumPosition(copied), tx -> tx.get(seat)).value())
+            .isPresent();
+        assertThatThrownBy(
+                () -> client.runReadOnly(options.withMinimumPosition(lost), tx -> tx.get(seat)))
+            .hasMessageContaining("is not in this cluster");
+      }
+    }
+  }
+
+  private static Position putRecord(SealstoreClient client, Key key) {
+    return client
+        .getAsyncClient()
+        .commitConditionally(
+            TransactionOptions.DEFAULT, List.of(), writes -> writes.put(key, new byte[1]))
+        .join()
+        .position();
   }
 
   private ProcessCluster createCluster(String name) throws Exception {

@@ -20,14 +20,24 @@ public record SharedHistory(long id, long termKey, List<LostRange> lostRanges) {
   /**
    * The former primary of {@code historyId} may have commits in {@code [startOffset, endOffset)}.
    */
-  public record LostRange(long historyId, long startOffset, long endOffset) {}
+  public record LostRange(long historyId, long startOffset, long endOffset) {
+    public long getFirstPosition() {
+      return Position.getSnapshotAt(startOffset - 1) + 1;
+    }
 
-  /** The last offset of a gap is not lost, because it is the first snapshot after the failover. */
+    /** The last offset of a gap is not lost: it is the first snapshot after the failover. */
+    public long getLastPosition() {
+      return Position.getSnapshotAt(endOffset - 2);
+    }
+
+    public boolean containsPosition(long position) {
+      return getFirstPosition() <= position && position <= getLastPosition();
+    }
+  }
+
   public boolean isLost(long position) {
-    long offset = Position.getOffset(position);
     for (int index = 0; index < lostRanges.size(); index++) {
-      LostRange range = lostRanges.get(index);
-      if (range.startOffset <= offset && offset < range.endOffset - 1) {
+      if (lostRanges.get(index).containsPosition(position)) {
         return true;
       }
     }

@@ -29,7 +29,11 @@ public record BackupDirectory(Path path) {
       new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"))
           .withEarlierVersion(1, Version1.class, Version1::toManifest)
           .withEarlierVersion(2, Version2.class, Version2::toManifest)
-          .withEarlierVersion(3, Version3.class, Version3::toManifest);
+          .withEarlierVersion(3, Version3.class, Version3::toManifest)
+          .withClusterVersion(
+              BackupManifest.LOST_RANGES_VERSION,
+              BackupManifest.class,
+              manifest -> !manifest.lostRanges().isEmpty());
   private static final String LOCK_NAME = "backup.lock";
   private static final String UNFINISHED_MARKER_NAME = "unfinished";
 

@@ -1,7 +1,9 @@
 package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
@@ -21,6 +23,7 @@ import java.util.List;
  * @param initialBytes the size of the backup at its first manifest, or 0 if that is unknown
  * @param witness covers the last offset, or is {@link Witness#NONE}
  * @param endsInRestore whether the last position may lie within an incomplete restore
+ * @param lostRanges the gaps of the forced failovers, which only the layout records (rule 19)
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record BackupManifest(
@@ -35,7 +38,11 @@ public record BackupManifest(
     long lastTimeMillis,
     long initialBytes,
     Witness witness,
-    boolean endsInRestore) {
+    boolean endsInRestore,
+    @Since(6) List<LostRange> lostRanges) {
+  /** The first version of a manifest with {@code lostRanges}. Only one that has any needs it. */
+  static final int LOST_RANGES_VERSION = 6;
+
   /** The first time of a backup whose log has no commit times. */
   static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
@@ -124,7 +131,8 @@ public record BackupManifest(
           lastTimeMillis,
           initialBytes,
           Witness.NONE,
-          /* endsInRestore= */ false);
+          /* endsInRestore= */ false,
+          List.of());
     }
   }
 
@@ -177,7 +185,8 @@ public record BackupManifest(
         lastTimeMillis,
         initialBytes,
         witness,
-        endsInRestore);
+        endsInRestore,
+        lostRanges);
   }
 
   BackupRange getRange() {

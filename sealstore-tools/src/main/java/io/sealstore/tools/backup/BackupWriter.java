@@ -294,7 +294,8 @@ final class BackupWriter implements Closeable {
         end.timeMillis(),
         initialBytes,
         end.witness(),
-        end.isInRestore());
+        end.isInRestore(),
+        end.lostRanges());
   }
 
   private long getCheckpointBytes() {

@@ -3,12 +3,15 @@ package io.sealstore.tools.backup;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage.WitnessReply;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.transaction.replay.RestoreFence;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * A position that includes every commit that was acknowledged until {@code timeMillis}. That is the
@@ -16,9 +19,15 @@ import java.io.IOException;
  *
  * @param witness covers the position (rule 16)
  * @param isInRestore whether the position may lie within an incomplete restore
+ * @param lostRanges empty while the cluster can still roll back to a release that cannot read them
  */
 record LogEnd(
-    long timeMillis, ClusterDigests digests, long logId, Witness witness, boolean isInRestore) {
+    long timeMillis,
+    ClusterDigests digests,
+    long logId,
+    Witness witness,
+    boolean isInRestore,
+    List<LostRange> lostRanges) {
   /** The log lacks commits that an earlier end had. */
   static final class LostCommitsException extends IOException {
     private static final long serialVersionUID = 1;
@@ -42,11 +51,15 @@ record LogEnd(
     boolean isInRestore = wasInRestore || detectRestore(client);
     Witness witness = exchangeWitness(admin, previousWitness);
     // The id is read last, so it reveals a cluster that was created anew during this call.
-    long logId = admin.fetchLayout().logId();
-    if (logId == LogIds.NONE) {
+    Layout layout = admin.fetchLayout();
+    if (layout.logId() == LogIds.NONE) {
       throw new IOException("no layout server that answers knows a log");
     }
-    return new LogEnd(timeMillis, digests, logId, witness, isInRestore);
+    List<LostRange> lostRanges =
+        layout.clusterVersion() < BackupManifest.LOST_RANGES_VERSION
+            ? List.of()
+            : layout.getReplication().history().lostRanges();
+    return new LogEnd(timeMillis, digests, layout.logId(), witness, isInRestore, lostRanges);
   }
 
   private static Witness exchangeWitness(ClusterAdmin admin, Witness witness) throws IOException {

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.LogTimeAdmin;
@@ -97,10 +98,12 @@ public final class Restore {
               }
               writeRecords(store.openCursor(buckets), writer);
             });
-        for (long bound : new long[] {position + 1, basePosition}) {
-          writer.addRecord(
-              BulkRecord.ofCounter(OmittedPositions.createCounterName(omittedBoundCount++), bound));
+        for (LostRange range : point.generation().manifest().lostRanges()) {
+          if (range.getFirstPosition() <= position) {
+            writeOmittedRange(writer, range.getFirstPosition(), range.getLastPosition());
+          }
         }
+        writeOmittedRange(writer, position + 1, basePosition);
         writer.finishWrites();
         checkDigest(admin);
         lastWritePosition.set(writer.changeFence(0).value());
@@ -131,6 +134,13 @@ public final class Restore {
     // Trims the gap, which takes no time while the cluster is empty.
     var _ = admin.runCheckpoint(ADMIN_TIMEOUT);
     basePosition = Position.getSnapshotAt(startOffset - 1);
+  }
+
+  private void writeOmittedRange(BulkWriter writer, long firstPosition, long lastPosition) {
+    for (long bound : new long[] {firstPosition, lastPosition}) {
+      writer.addRecord(
+          BulkRecord.ofCounter(OmittedPositions.createCounterName(omittedBoundCount++), bound));
+    }
   }
 
   private void writeRecords(RecordCursor cursor, BulkWriter writer) {

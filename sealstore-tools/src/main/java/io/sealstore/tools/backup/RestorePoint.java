@@ -1,5 +1,6 @@
 package io.sealstore.tools.backup;
 
+import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.backup.BackupSeries.Generation;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
@@ -25,6 +26,13 @@ public record RestorePoint(
     Generation generation =
         findGeneration(
             generations, range -> range.containsPosition(position), "position=" + position);
+    for (LostRange range : generation.manifest().lostRanges()) {
+      if (range.containsPosition(position)) {
+        throw new IllegalArgumentException(
+            "position=%d was lost in a forced failover; the last one before it is position=%d"
+                .formatted(position, range.getFirstPosition() - 1));
+      }
+    }
     BackupManifest last = generations.getLast().manifest();
     return new RestorePoint(
         generation,

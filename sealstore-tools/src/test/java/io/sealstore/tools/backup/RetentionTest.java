@@ -81,7 +81,8 @@ class RetentionTest {
             toMillis(firstDay),
             0,
             Witness.NONE,
-            /* endsInRestore= */ false));
+            /* endsInRestore= */ false,
+            List.of()));
     Files.setLastModifiedTime(
         generation.path().resolve("manifest"), FileTime.fromMillis(toMillis(lastWriteDay)));
     generations.add(generation);
