@@ -63,8 +63,7 @@ Both histories were valid, apart from the lost commits.
 
 ## Open
 
-- Nothing stops a former primary that reaches neither the new one nor its clients. A lease from the standby would, but then the standby's failure would stop the primary. A third site could arbitrate.
+- Nothing stops a former primary that keeps running, and reaches neither the new one nor its clients. [One that returns](returning-primary.md) now waits for its standby.
 - The lag during the transfer of a large checkpoint, and on a link with limited bandwidth, was not measured.
-- A former primary that returns without a link to the new one serves any client that has not used the new one. In the trial it took 651 commits in 6 s. The manual says to keep clients away.
 - The lag at 50,000 commits/s was not measured, and neither was the standby's cost to the primary's throughput.
 - A deposed cluster must be created anew, although most of its log is valid.

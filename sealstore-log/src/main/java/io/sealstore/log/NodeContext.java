@@ -36,7 +36,7 @@ public record NodeContext(
 
   /** Returns whether this node may serve more than stale reads, as far as it knows (rule 19). */
   public boolean isPrimary() {
-    return layouts.getLayout().isPrimary() && !health.isSuperseded;
+    return layouts.getLayout().isPrimary() && !health.isSuperseded && !health.isUnconfirmed;
   }
 
   /** Returns the current topology. A role that keeps a part of it must listen for changes. */

@@ -48,6 +48,12 @@ public final class NodeHealth {
   /** Gateway: whether a client has shown it a later term than its layout's. Heartbeats omit it. */
   public boolean isSuperseded;
 
+  /** Gateway: whether its {@link RoleLease} is valid now. Heartbeats omit it. */
+  public BooleanSupplier hasRoleLease = () -> true;
+
+  /** Gateway: whether it has been asking for that lease for a while. Heartbeats omit it. */
+  public boolean isUnconfirmed;
+
   /** The CPU time of the event loop, when called on it. Heartbeats omit it. */
   public LongSupplier loopCpuNanos = () -> 0;
 

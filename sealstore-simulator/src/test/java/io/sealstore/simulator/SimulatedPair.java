@@ -5,6 +5,9 @@ import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.message.AdminMessage.ReplicationRequest;
+import io.sealstore.protocol.message.LayoutMessage.TermQuery;
+import io.sealstore.protocol.message.LayoutMessage.TermReport;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.standby.RoleChanges;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Two simulated clusters, and the operator's commands for a pair. */
 final class SimulatedPair implements AutoCloseable {
@@ -75,14 +79,16 @@ final class SimulatedPair implements AutoCloseable {
   }
 
   void failOver(SimulatedCluster standby) {
+    standby.runFor(Duration.ofNanos(RoleChanges.FAILOVER_WAIT_NANOS));
     runCommand(standby, this::planFailover);
   }
 
-  /** The command reaches no layout server of the primary. */
+  /** The command reaches no layout server of the primary, and has waited for its leases. */
   Step planFailover(ClusterStatus status) {
     return RoleChanges.planFailover(
         status,
         Optional.empty(),
+        RoleChanges.FAILOVER_WAIT_NANOS,
         first.getSimulation().getRandom().nextLong(1, Long.MAX_VALUE),
         status.watermark() + FAILOVER_GAP_OFFSETS);
   }
@@ -100,6 +106,22 @@ final class SimulatedPair implements AutoCloseable {
       repairs.add(getOther(cluster).getNetwork().isolateHosts(hostIds));
     }
     return () -> repairs.forEach(Runnable::run);
+  }
+
+  /** Like {@link #cutLink}, but a primary that has restarted can have its role confirmed. */
+  Runnable cutLinkExceptForTerms() {
+    List<MessageRule> rules =
+        Stream.of(first, second)
+            .map(cluster ->
+                cluster
+                    .getNetwork()
+                    .holdMessages(sent ->
+                        (sent.senderId().startsWith("peer-")
+                                || sent.receiverId().startsWith("peer-"))
+                            && !(sent.message() instanceof TermQuery
+                                || sent.message() instanceof TermReport)))
+            .toList();
+    return () -> rules.forEach(MessageRule::dropMessages);
   }
 
   @Override

@@ -270,7 +270,7 @@ class StandbyScenarioTest {
   void keepsLostCommitsThroughCheckpointsAndRestartsBehindCutLink() {
     var copied = new Position(Position.getSnapshotAt(putSeat(client, "held").getOffset()));
     first.runFor(Duration.ofSeconds(1));
-    Runnable healLink = pair.cutLink();
+    Runnable healLink = pair.cutLinkExceptForTerms();
     List<Position> lost = new ArrayList<>();
     for (int round = 0; round < 2; round++) {
       for (int count = 0; count < 40; count++) {
@@ -340,7 +340,11 @@ class StandbyScenarioTest {
         .contains("has another standby");
     assertThat(
             RoleChanges.planFailover(
-                status, first.fetchStatus(), /* historyId= */ 1, /* startOffset= */ 1000))
+                status,
+                first.fetchStatus(),
+                RoleChanges.FAILOVER_WAIT_NANOS,
+                /* historyId= */ 1,
+                /* startOffset= */ 1000))
         .isInstanceOf(RoleChanges.Refuse.class);
   }
 

@@ -59,6 +59,7 @@ public final class LayoutServer {
             context, cluster, monitor, detector, links, history, budget::getCheckpointBytes);
     var diskPressure = new DiskPressureReporter(environment, cluster, monitor, classifier);
     new ReplicationHandler(environment, cluster);
+    new RoleConfirmer(context, cluster, store);
     var leases = new TrimLeases(context, cluster);
     new UpgradeFinalizer(environment, cluster, monitor, leases);
     var epochLog = new EpochLog(context, cluster, monitor);

@@ -196,6 +196,14 @@ public record ClusterStatus(
           "Repair what prevents an epoch change, and then check the mode. After 'standby promote --force', keep the other cluster stopped until then.");
     }
 
+    /** Returns the problem of a primary that {@code standby} may have replaced. */
+    public static Problem ofUnconfirmedRole(RemoteCluster standby) {
+      return new Problem(
+          "The layout servers have restarted or paused, and the cluster refuses all transactions until its standby, clusterId=%s, confirms that it was not promoted."
+              .formatted(standby.clusterId()),
+          "Start the standby, or repair the link to it. Only if it was not promoted and cannot answer, run 'sealstore standby stop'.");
+    }
+
     public static Problem ofCutLinks(List<CutLink> links) {
       return new Problem(
           "Messages get no answer on links="

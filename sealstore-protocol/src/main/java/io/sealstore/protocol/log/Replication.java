@@ -9,7 +9,8 @@ import io.sealstore.protocol.log.LogHistory.Timeline;
  * @param termStartOffset the end of the log when this cluster's term last changed
  * @param history what both clusters share
  * @param peer the other cluster
- * @param peerTimeline the newest timeline of the primary from which this standby may copy
+ * @param peerTimeline the newest timeline of the primary from which this standby may copy. In a
+ *     primary, it marks a peer that was replaced by force.
  * @param skipOffset the offset to which this log has last skipped, without the entries below it
  */
 public record Replication(
@@ -64,6 +65,11 @@ public record Replication(
   /** False after {@code standby stop}, which keeps the history. */
   public boolean hasPeer() {
     return peer.logId() != LogIds.NONE;
+  }
+
+  /** Returns whether this is a primary whose peer can be promoted by force. */
+  public boolean hasStandby() {
+    return mode == Mode.PRIMARY && hasPeer() && !peerTimeline.equals(createReplacementMarker());
   }
 
   /** For the message to a cluster that is no longer this one's standby. */
@@ -141,7 +147,7 @@ public record Replication(
         termStartOffset,
         history.withId(newHistoryId),
         peer,
-        NO_TIMELINE,
+        createReplacementMarker(),
         skipOffset);
   }
 
@@ -174,6 +180,11 @@ public record Replication(
 
   public Replication withSkipOffset(long offset) {
     return new Replication(mode, term, termStartOffset, history, peer, peerTimeline, offset);
+  }
+
+  /** No log has this timeline. It names the peer, so it does not apply to a later standby. */
+  private Timeline createReplacementMarker() {
+    return new Timeline(0, peer.logId(), 0);
   }
 
   private SignedTerm signTerm(long signedTerm) {

@@ -202,6 +202,32 @@ public sealed interface LayoutMessage extends Message {
   @Since(5)
   record TermNotice(SignedTerm term) implements LayoutMessage {}
 
+  /**
+   * Asks a layout server whether its cluster is still the primary of the standby with {@code
+   * standbyLogId} (rule 19). Only a confirmation answers it.
+   *
+   * @param sentNanos on the clock of {@code sender}
+   */
+  @WireId(245)
+  @Since(6)
+  record RoleQuery(Member sender, long standbyLogId, long sentNanos) implements LayoutMessage {}
+
+  /** A layout server has held its lease since {@code query} was sent. */
+  @WireId(246)
+  @Since(6)
+  record RoleConfirmation(RoleQuery query) implements LayoutMessage {}
+
+  /** Passes {@code query} through the sequencer to the layout servers of the standby. */
+  @WireId(247)
+  @Since(6)
+  record TermQuery(RoleQuery query) implements LayoutMessage {}
+
+  /** A layout server of the standby's {@code epoch} has not voted to end it. */
+  @WireId(248)
+  @Since(6)
+  record TermReport(RoleQuery query, String serverId, long epoch, long term)
+      implements LayoutMessage {}
+
   /** The recent epoch changes that one layout server knows, sent to the others. */
   @WireId(144)
   record EpochHistory(List<EpochChange> changes) implements LayoutMessage {}

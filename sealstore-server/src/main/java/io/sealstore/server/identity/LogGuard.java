@@ -173,6 +173,7 @@ public final class LogGuard {
             _ -> {
               // Rule 19: no client turns to a deposed cluster, or to a standby without a primary.
               if (!context.health().isSuperseded
+                  && context.health().hasRoleLease.getAsBoolean()
                   && cluster.getLayout().getReplication().hasCurrentHistory()) {
                 sender.send(new LogReport(isNamed()));
               }

@@ -43,6 +43,7 @@ public final class StandbyGate {
     this.context = context;
     this.environment = context.environment();
     this.gateway = gateway;
+    var _ = new GatewayLease(context, gateway);
     context.layouts().addListener(layout -> handleReplication(layout.getReplication()));
     environment.addMessageHandler(WitnessRequest.class, (_, request) -> handleTerm(request.term()));
   }
@@ -70,6 +71,13 @@ public final class StandbyGate {
   @Nullable Refusal findRefusal(ClientMessage request) {
     if (replication.isStandalone()) {
       return null;
+    }
+    if (!context.health().hasRoleLease.getAsBoolean()) {
+      return new Refusal(
+          request.requestId(),
+          Reason.UNAVAILABLE,
+          (context.isPrimary() ? "" : Refusal.NOT_PRIMARY_PREFIX)
+              + "no layout server confirms that the standby was not promoted; run 'sealstore status'");
     }
     if (!context.isPrimary() && !isServedWithoutPrimary(request)) {
       String detail =

@@ -108,6 +108,7 @@ public final class StandbyAdmin implements AutoCloseable {
 
   /** Makes the standby the primary of a new history, with the commits that it has copied. */
   public Promotion failOver() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
     try (var primary = connectPeer();
         var admin = new ClusterAdmin(config)) {
       ClusterStatus before = standby.fetchStatus();
@@ -121,6 +122,7 @@ public final class StandbyAdmin implements AutoCloseable {
             return RoleChanges.planFailover(
                 status,
                 status.layout().isPrimary() ? Optional.empty() : primaryStatus.join(),
+                System.nanoTime() - startNanos,
                 historyId,
                 StartOffsets.chooseStartOffset(now, now, status.watermark()));
           });

@@ -6,8 +6,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * The ranges of positions whose commits restores have not brought back: from after each restored
- * position to the end of its gap, and the gaps of forced failovers before it. Counters hold them, so every shard knows them, and a later
- * restore copies them. The counters 2n and 2n+1 are the first and last position of range n.
+ * position to the end of its gap, and the gaps of forced failovers before it. Counters hold them,
+ * so every shard knows them, and a later restore copies them. The counters 2n and 2n+1 are the
+ * first and last position of range n.
  */
 public final class OmittedPositions {
   private static final byte[] PARTITION_KEY = {'o'};

@@ -6,11 +6,15 @@ import io.sealstore.log.sequencer.Sequencer;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.MirrorHealth;
+import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.message.FileMessage.FileStored;
 import io.sealstore.protocol.message.FileMessage.ReadUpload;
 import io.sealstore.protocol.message.LayoutMessage.TermNotice;
+import io.sealstore.protocol.message.LayoutMessage.TermQuery;
+import io.sealstore.protocol.message.LayoutMessage.TermReport;
 import io.sealstore.protocol.message.LogMessage.Anchor;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.RemoteConnection;
@@ -20,9 +24,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the sequencer of a paired cluster reach the other one: as a {@link Mirror} in a standby,
- * and after a failover to depose the former primary (rule 19). The log's failover thereby covers
- * both.
+ * Makes the sequencer of a paired cluster reach the other one: as a {@link Mirror} in a standby, in
+ * a primary to ask for the standby's term, and after a failover to depose the former primary (rule
+ * 19). The log's failover thereby covers both.
  */
 public final class PeerService {
   private final NodeContext context;
@@ -31,7 +35,7 @@ public final class PeerService {
 
   private @Nullable Mirror mirror;
   private @Nullable LagMeter lag;
-  private @Nullable RemoteConnection formerPrimary;
+  private @Nullable RemoteConnection peerConnection;
   private boolean hasHandlers;
 
   /** Must follow the creation of {@code sequencer}, which has to learn each layout first. */
@@ -40,6 +44,7 @@ public final class PeerService {
     this.environment = context.environment();
     this.sequencer = sequencer;
     context.layouts().addListener(this::handleLayout);
+    environment.addMessageHandler(TermQuery.class, (_, query) -> forwardQuery(query));
     environment.addShutdownHandler(this::closeConnections);
   }
 
@@ -59,19 +64,47 @@ public final class PeerService {
         && replication.hasPeer()
         && !replication.history().lostRanges().isEmpty()
         && layout.sequencer().equals(environment.getSelf())) {
-      formerPrimary = announceTerm(replication);
+      announceTerm(replication);
     }
   }
 
-  private RemoteConnection announceTerm(Replication replication) {
-    RemoteConnection connection = environment.connectCluster(replication.peer());
-    Environment remote = connection.getEnvironment();
+  private void announceTerm(Replication replication) {
+    Environment remote = connectPeer(replication.peer());
     var notice = new TermNotice(replication.signTerm());
     List<String> nodeIds = replication.peer().toTopology().getNodeIds(Role.LAYOUT);
     remote.scheduleRepeatedly(
         Timing.RETRY_INTERVAL_NANOS,
         () -> nodeIds.forEach(nodeId -> remote.getPeer(nodeId).send(notice)));
-    return connection;
+  }
+
+  /** Only the sequencer nodes need a route to the other cluster. */
+  private void forwardQuery(TermQuery request) {
+    Replication replication = context.layouts().getLayout().getReplication();
+    if (replication.hasStandby() && request.query().standbyLogId() == replication.peer().logId()) {
+      Environment remote = connectPeer(replication.peer());
+      for (String nodeId : replication.peer().toTopology().getNodeIds(Role.LAYOUT)) {
+        sendInNewEvent(remote, nodeId, request);
+      }
+    }
+  }
+
+  /** Returns the environment of a primary's one connection in this epoch. */
+  private Environment connectPeer(RemoteCluster peer) {
+    if (peerConnection == null || !peerConnection.isOpen()) {
+      closeConnections();
+      peerConnection = environment.connectCluster(peer);
+      peerConnection
+          .getEnvironment()
+          .addMessageHandler(
+              TermReport.class,
+              (_, report) -> sendInNewEvent(environment, report.query().sender().nodeId(), report));
+    }
+    return peerConnection.getEnvironment();
+  }
+
+  /** Only an event of {@code sender} transmits what it has queued. */
+  private static void sendInNewEvent(Environment sender, String nodeId, Message message) {
+    sender.schedule(0, () -> sender.getPeer(nodeId).send(message));
   }
 
   /** Only a node that has been a mirror has them. */
@@ -104,9 +137,9 @@ public final class PeerService {
     runIfMirror(Mirror::close);
     mirror = null;
     context.health().mirror = () -> MirrorHealth.NONE;
-    if (formerPrimary != null) {
-      formerPrimary.close();
-      formerPrimary = null;
+    if (peerConnection != null) {
+      peerConnection.close();
+      peerConnection = null;
     }
   }
 }

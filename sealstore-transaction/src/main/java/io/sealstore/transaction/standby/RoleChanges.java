@@ -2,6 +2,7 @@ package io.sealstore.transaction.standby;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sealstore.log.RoleLease;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Layout;
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
  * change.
  */
 public final class RoleChanges {
+  /** A lease of the primary, on a clock that may be slower. */
+  public static final long FAILOVER_WAIT_NANOS = RoleLease.DURATION_NANOS * 11 / 10;
+
   /** That state is not in the log, so a standby would serve the empty database. */
   private static final String AWAITED_RESTORE_DETAIL =
       "the primary was bootstrapped for a restore; run 'sealstore restore' first";
@@ -173,12 +177,14 @@ public final class RoleChanges {
   /**
    * Plans {@code standby promote --force}.
    *
+   * @param stoppedNanos the time since the operator has confirmed that the primary is stopped
    * @param historyId a new random id
    * @param startOffset above every offset that the primary may have granted
    */
   public static Step planFailover(
       ClusterStatus standby,
       Optional<ClusterStatus> primaryStatus,
+      long stoppedNanos,
       long historyId,
       long startOffset) {
     Layout layout = standby.layout();
@@ -202,6 +208,11 @@ public final class RoleChanges {
     if (!hasAllBuckets(standby)) {
       return new Wait(
           "a shard has no serving reader. A standby that was copying a checkpoint cannot be promoted; restore a backup instead");
+    }
+    if (stoppedNanos < FAILOVER_WAIT_NANOS) {
+      return new Wait(
+          "a failover first waits %d ms, until the leases of the primary have expired"
+              .formatted(NANOSECONDS.toMillis(FAILOVER_WAIT_NANOS)));
     }
     return new ChangeStandby(
         new ReplicationChange(layout.epoch(), own.toFailoverTerm(historyId), startOffset));

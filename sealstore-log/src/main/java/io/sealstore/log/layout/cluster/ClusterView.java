@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.RoleLease;
 import io.sealstore.log.TopologyTracker;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -50,6 +51,7 @@ public final class ClusterView {
   private final LayoutTracker layouts;
   private final RecoveryQuorum recoveryQuorum = new RecoveryQuorum();
   private final LayoutAmendments amendments;
+  private final RoleLease roleLease;
   private final Map<String, Topology.Node> nodesById = new HashMap<>();
   private List<Topology.Node> layoutNodes = List.of();
   private Map<Role, List<Topology.Node>> eligibleNodes = Map.of();
@@ -62,6 +64,7 @@ public final class ClusterView {
     this.amendments =
         new LayoutAmendments(
             context.environment().getVersions().highest(), context.environment()::getNanoTime);
+    this.roleLease = new RoleLease(context);
     topologies = context.topologies();
     layouts = context.layouts();
     topologies.addListener(this::indexTopology);
@@ -118,6 +121,10 @@ public final class ClusterView {
 
   public LayoutAmendments getAmendments() {
     return amendments;
+  }
+
+  public RoleLease getRoleLease() {
+    return roleLease;
   }
 
   public boolean isDeclaredLost(String nodeId) {

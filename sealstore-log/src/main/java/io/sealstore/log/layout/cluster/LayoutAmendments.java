@@ -86,6 +86,10 @@ public final class LayoutAmendments {
     }
   }
 
+  public boolean hasLaterTerm(Layout layout) {
+    return layout.getReplication().isSupersededBy(laterTerm);
+  }
+
   /** Returns why {@code layout} must be replaced, if a request is pending. */
   public Optional<String> findPendingReason(Layout layout) {
     if (isLossPending(layout.history())) {
@@ -94,7 +98,7 @@ public final class LayoutAmendments {
     if (isAcceptancePending(layout.history())) {
       return Optional.of("an operator accepts a loss of commits");
     }
-    if (layout.getReplication().isSupersededBy(laterTerm)) {
+    if (hasLaterTerm(layout)) {
       return Optional.of("another cluster is the primary of term=" + laterTerm.term());
     }
     if (replicationChange != null && replicationChange.epoch() == layout.epoch()) {
@@ -144,7 +148,7 @@ public final class LayoutAmendments {
             ? proposal
             : replicationChange.amendLayout(proposal);
     Replication next = amended.getReplication();
-    if (proposal.getReplication().isSupersededBy(laterTerm)) {
+    if (hasLaterTerm(proposal)) {
       return proposal.withHistory(
           proposal.history().withReplication(proposal.getReplication().toDeposed()));
     }

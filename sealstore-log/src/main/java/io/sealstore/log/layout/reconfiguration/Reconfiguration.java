@@ -72,6 +72,7 @@ final class Reconfiguration {
   private final PlannedMembers plannedMembers;
   private final ControllerMetrics metrics;
   private final Map<Phase, Long> durationMillisByPhase = new EnumMap<>(Phase.class);
+  private final long prepareNanos;
   private Phase phase = Phase.PREPARING;
   private long phaseStartNanos;
   private long progressNanos;
@@ -117,7 +118,8 @@ final class Reconfiguration {
             proposer,
             sealRound,
             environment.createRequestId());
-    phaseStartNanos = environment.getNanoTime();
+    prepareNanos = environment.getNanoTime();
+    phaseStartNanos = prepareNanos;
     enterPhase(Phase.PREPARING);
   }
 
@@ -346,6 +348,7 @@ final class Reconfiguration {
     if (membership.isPresent()) {
       Layout next = Objects.requireNonNull(merge).createNextLayout(membership.get());
       proposal = cluster.getAmendments().amendLayout(next, environment.getSecretRandom());
+      cluster.getRoleLease().recordProposal(layout, proposal, prepareNanos);
       enterPhase(Phase.ACCEPTING);
     }
   }

@@ -82,6 +82,9 @@ public final class StatusReporter {
       addLogOutages(planner, quorums, problems);
       addServingOutages(problems);
       addIncompleteRestore(problems);
+      if (!cluster.getRoleLease().isValid()) {
+        problems.add(Problem.ofUnconfirmedRole(layout.getReplication().peer()));
+      }
       isAvailable = problems.isEmpty();
       if (isAvailable && progress.isOutage()) {
         problems.add(describeStall(quorums, layout));

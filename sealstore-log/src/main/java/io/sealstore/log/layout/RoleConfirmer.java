@@ -1,0 +1,134 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.log.RoleLease;
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.paxos.AcceptorStore;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.message.LayoutMessage.RoleConfirmation;
+import io.sealstore.protocol.message.LayoutMessage.RoleQuery;
+import io.sealstore.protocol.message.LayoutMessage.TermQuery;
+import io.sealstore.protocol.message.LayoutMessage.TermReport;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps the {@link RoleLease} of a primary's layout server valid while it runs, and passes it on.
+ * After a restart or a pause it needs another layout server, or a quorum of the standby's (rule
+ * 19).
+ */
+final class RoleConfirmer {
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final AcceptorStore store;
+  private final RoleLease lease;
+  private final OnDemandTimer timer;
+  private final Map<Peer, RoleQuery> pendingQueries = new LinkedHashMap<>();
+  private final Map<String, TermReport> reportsByServerId = new TreeMap<>();
+
+  RoleConfirmer(NodeContext context, ClusterView cluster, AcceptorStore store) {
+    this.environment = context.environment();
+    this.cluster = cluster;
+    this.store = store;
+    this.lease = cluster.getRoleLease();
+    this.timer = new OnDemandTimer(environment, this::refreshLease);
+    context.layouts().addListener(_ -> refreshLease());
+    environment.addMessageHandler(RoleQuery.class, this::handleRoleQuery);
+    environment.addMessageHandler(
+        RoleConfirmation.class, (_, confirmation) -> confirmQuery(confirmation.query()));
+    environment.addMessageHandler(TermQuery.class, this::handleTermQuery);
+    environment.addMessageHandler(TermReport.class, (_, report) -> handleTermReport(report));
+    environment.addDisconnectHandler(pendingQueries::remove);
+  }
+
+  /** A spare holds its lease as a gateway does, so that it has one when it becomes a member. */
+  private void refreshLease() {
+    if (!lease.isRequired()) {
+      return;
+    }
+    if (isMember()) {
+      lease.renewLease();
+    }
+    if (!isMember() || !lease.isValid()) {
+      RoleQuery query = lease.sendQuery();
+      if (isMember()) {
+        environment.getPeer(cluster.getLayout().sequencer().nodeId()).send(new TermQuery(query));
+      }
+    }
+    answerQueries();
+    timer.arm(isMember() ? Timing.RETRY_INTERVAL_NANOS : Timing.REFRESH_INTERVAL_NANOS);
+  }
+
+  private boolean isMember() {
+    return cluster.getLayout().layoutServers().hasNode(environment.getSelf().nodeId());
+  }
+
+  private void handleRoleQuery(Peer sender, RoleQuery query) {
+    pendingQueries.put(sender, query);
+    answerQueries();
+  }
+
+  private void confirmQuery(RoleQuery query) {
+    lease.confirmQuery(query);
+    answerQueries();
+  }
+
+  private void answerQueries() {
+    if (!lease.isRequired()
+        || !isMember()
+        || !lease.isValid()
+        || cluster.getAmendments().hasLaterTerm(cluster.getLayout())) {
+      return;
+    }
+    pendingQueries.forEach((sender, query) -> {
+      if (lease.isCurrent(query)) {
+        sender.send(new RoleConfirmation(query));
+      }
+    });
+    pendingQueries.clear();
+  }
+
+  /**
+   * In the standby. The votes of f+1 members decide a failover, so f+1 others show that none was
+   * decided. Another incarnation than the named one may have forgotten its vote.
+   */
+  private void handleTermQuery(Peer sender, TermQuery request) {
+    Layout layout = cluster.getLayout();
+    if (request.query().standbyLogId() == layout.logId()
+        && store.isLoaded()
+        && layout.layoutServers().isNamed(environment.getSelf())
+        && !store.getState().acceptedLayout().isBootstrapped()
+        && cluster.getAmendments().findRequestedRole(layout).isEmpty()) {
+      sender.send(
+          new TermReport(
+              request.query(),
+              environment.getSelf().nodeId(),
+              layout.epoch(),
+              layout.getReplication().term()));
+    }
+  }
+
+  private void handleTermReport(TermReport report) {
+    Replication replication = cluster.getLayout().getReplication();
+    if (!report.query().sender().equals(environment.getSelf())
+        || !lease.isCurrent(report.query())
+        || report.term() > replication.term()) {
+      return;
+    }
+    reportsByServerId.put(report.serverId(), report);
+    reportsByServerId.values().stream()
+        .filter(other -> other.epoch() == report.epoch() && lease.isCurrent(other.query()))
+        .map(TermReport::query)
+        .sorted(Comparator.comparingLong(RoleQuery::sentNanos).reversed())
+        .skip(replication.peer().tolerance())
+        .findFirst()
+        .ifPresent(this::confirmQuery);
+  }
+}

@@ -1,0 +1,205 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.log.RoleLease;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.RemoteCluster;
+import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.message.AdminMessage.ReplicationRequest;
+import io.sealstore.protocol.message.LayoutMessage.Accept;
+import io.sealstore.protocol.message.LayoutMessage.Accepted;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LayoutMessage.RoleConfirmation;
+import io.sealstore.protocol.message.LayoutMessage.TermQuery;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.transaction.standby.RoleChanges;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a primary with a standby serves after its layout servers have stopped (rule 19). */
+class ReturningPrimaryScenarioTest {
+  private static final Key SEAT = Key.of("seat", "section", "1");
+  private static final Duration TWO_LEASES = Duration.ofNanos(2 * RoleLease.DURATION_NANOS);
+
+  @AutoClose
+  private final SimulatedPair pair =
+      new SimulatedPair(new Simulation(1), ClusterSpec.of(1, 2, 1, 0), Duration.ofMillis(80));
+
+  private final SimulatedCluster first = pair.first;
+  private final SimulatedCluster second = pair.second;
+
+  @BeforeEach
+  void startStandby() {
+    pair.startStandby();
+  }
+
+  @Test
+  void commitsNothingAfterRestartBehindCutLink() {
+    first.getNodes().forEach(SimulatedNode::losePower);
+    var _ = pair.cutLink();
+    pair.failOver(second);
+
+    first.getNodes().forEach(SimulatedNode::start);
+
+    assertRefusal(first);
+  }
+
+  @Test
+  void commitsNothingAfterPauseDespiteDelayedConfirmations() {
+    AsyncSealstoreClient client = connectClient(first);
+    first.waitForResult(putSeat(client));
+    MessageRule confirmations = first.holdMessages(RoleConfirmation.class);
+    first.runFor(Duration.ofSeconds(1));
+    first.getNodes().forEach(SimulatedNode::pause);
+    var _ = pair.cutLink();
+    pair.failOver(second);
+
+    CompletableFuture<?> sale = putSeat(client);
+    first.getNodes().forEach(SimulatedNode::resume);
+    confirmations.releaseMessages();
+
+    assertThatThrownBy(() -> first.waitForResult(sale)).hasMessageContaining("NOT_PRIMARY");
+    assertRefusal(first);
+  }
+
+  @Test
+  void commitsNothingAtGatewayThatOutlivesLayoutServers() {
+    first.getNodes(Role.LAYOUT).forEach(SimulatedNode::kill);
+    var _ = pair.cutLink();
+    pair.failOver(second);
+
+    assertThatThrownBy(() -> first.waitForResult(putSeat(connectClient(first))))
+        .hasMessageContaining("NOT_PRIMARY");
+  }
+
+  /** Two servers have voted for the failover, which decides it, but none has learned that. */
+  @Test
+  void takesNoConfirmationFromMinorityOrFromVoterOfFailover() {
+    first.getNodes().forEach(SimulatedNode::losePower);
+    second.runFor(TWO_LEASES);
+    long epoch = second.getLayout().epoch();
+    String uninformedId = second.getLayout().layoutServers().getNodeIds().getLast();
+    second.holdMessages(Accepted.class);
+    second.holdMessages(NewLayout.class);
+    second
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.receiverId().equals(uninformedId)
+                && (sent.message() instanceof Accept
+                    || sent.message() instanceof ReplicationRequest));
+    pair.sendChange(second, pair.planFailover(second.fetchStatus().orElseThrow()));
+    second.runFor(Duration.ofSeconds(1));
+    assertThat(second.fetchStatus().orElseThrow().layout().epoch()).isEqualTo(epoch);
+
+    first.getNodes().forEach(SimulatedNode::start);
+
+    assertRefusal(first);
+  }
+
+  @Test
+  void servesAfterRestartOnceStandbyAnswers() {
+    Runnable healLink = pair.cutLink();
+    restartNodes(first);
+    assertRefusal(first);
+
+    healLink.run();
+
+    first.waitForResult(putSeat(connectClient(first)));
+  }
+
+  @Test
+  void servesAfterRestartOnceOperatorHasGivenUpStandby() {
+    second.getNodes().forEach(SimulatedNode::kill);
+    restartNodes(first);
+    assertRefusal(first);
+
+    pair.sendChange(second, RoleChanges.planStop(first.fetchStatus().orElseThrow().layout()));
+
+    first.waitForResult(putSeat(connectClient(first)));
+  }
+
+  @Test
+  void keepsServingThroughRollingRestartWithoutStandby() {
+    second.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : first.getNodes()) {
+      node.kill();
+      node.start();
+      first.pollUntil("the repair", first::isFullyReplicated);
+      first.waitUntilServing();
+    }
+    first.runFor(TWO_LEASES);
+
+    first.waitForResult(putSeat(connectClient(first)));
+  }
+
+  @Test
+  void servesAfterSwitchoverWithoutAnswerOfFormerPrimary() {
+    first.holdMessages(TermQuery.class);
+
+    pair.switchOver(second);
+    second.runFor(TWO_LEASES);
+
+    second.waitForResult(putSeat(connectClient(second)));
+  }
+
+  @Test
+  void needsStandbyAfterFailoverOnlyOnceItHasNewOne() {
+    first.getNodes().forEach(SimulatedNode::losePower);
+    pair.failOver(second);
+    restartNodes(second);
+    second.waitUntilServing();
+    second.waitForResult(putSeat(connectClient(second)));
+
+    Replication replication = second.getLayout().getReplication();
+    RemoteCluster former = replication.peer();
+    var next = new RemoteCluster("next", former.logId() + 1, former.tolerance(), former.nodes());
+    assertThat(replication.withPeer(next).hasStandby()).isTrue();
+  }
+
+  @Test
+  void forcesFailoverOnlyAfterLeasesHaveExpired() {
+    assertThat(
+            RoleChanges.planFailover(
+                second.fetchStatus().orElseThrow(),
+                Optional.empty(),
+                RoleLease.DURATION_NANOS,
+                /* historyId= */ 1,
+                /* startOffset= */ 1000))
+        .isInstanceOf(RoleChanges.Wait.class);
+  }
+
+  private static void restartNodes(SimulatedCluster cluster) {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  private static void assertRefusal(SimulatedCluster cluster) {
+    assertThatThrownBy(() -> cluster.waitForResult(putSeat(connectClient(cluster))))
+        .hasMessageContaining("NOT_PRIMARY");
+    cluster.pollUntil("a status arrives", () -> cluster.fetchStatus().isPresent());
+    ClusterStatus status = cluster.fetchStatus().orElseThrow();
+    assertThat(status.isAvailable()).isFalse();
+    assertThat(status.problems().toString()).contains("confirms that it was not promoted");
+  }
+
+  private static CompletableFuture<?> putSeat(AsyncSealstoreClient client) {
+    return client.commitConditionally(
+        TransactionOptions.DEFAULT, List.of(), writes -> writes.put(SEAT, new byte[1]));
+  }
+
+  private static AsyncSealstoreClient connectClient(SimulatedCluster cluster) {
+    return cluster.connectClient(/* usesPeer= */ false).getApi();
+  }
+}
