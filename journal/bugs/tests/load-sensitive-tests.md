@@ -30,3 +30,17 @@ The driver now gets its port from `PortRanges`.
 
 At a load average of 150, two of the six cases of `DeviceFaultTest` failed once. `device-damage-check` exceeded 300 s. In `power-loss-check` no node listened, probably because the
 10 s for `local start` ended before it had launched one. The limits are unchanged.
+
+## Three failures of `scripts/test` in fresh clones
+
+Found by an independent tester (a model), on a machine whose host took some of its CPUs.
+
+**`IoThreadsTest.resumesAfterTheHostWasBlocked`** was [the product's fault](../flow-control/stress-one-lost-packet-closes-idle-connection.md).
+
+**`OnlineOperationsTest.usesElasticGatewayWhileItRunsWithoutReload`.** The client did not return to its preferred gateway within 60 s. The first guess was the backoff of migrations, which reaches 96 s.
+But a client tries no gateway that is reported as down. On two CPUs beside six busy loops the test failed twice in two runs, and the gateway's weight showed why: it fell to 1 within seconds.
+Its only peer ran in the process of all other roles, so that one's probe needed no switch of process, while its own took 3 to 65 ms. A gateway that much slower than the median of its site sheds its clients, as documented.
+The test's premise was wrong. The elastic gateways now have a site of their own. The assertions and limits are unchanged, and it passed twice in two runs on the same CPUs.
+
+**`RestoreTest.acceptsNothingOfAnEarlierLog`.** `log verify` exited with 3, which is its documented answer when a trim overtakes it. By reading, a requested checkpoint is trimmed through its request at once,
+and through the start of its tables 5 s later. The test now waits for the second trim, and still requires the exit code 0. The failure itself was not reproduced.

@@ -72,11 +72,15 @@ class OnlineOperationsTest {
     try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(0))) {
       var supervisor = new LocalCluster(directory);
       addNodes(cluster, 1, /* shard= */ 0);
+      // A gateway sheds its clients if it is slower than those of its site. On a busy machine it
+      // would be, because node-1 reaches all roles without a switch of process.
+      nodes.replaceAll(node -> node.withSite("permanent"));
       for (String id : List.of("elastic-1", "elastic-2")) {
         var address = new Address("127.0.0.1", cluster.getBasePort() + nodes.size());
         nodes.add(
             new NodeConfig(id, address, List.of(Role.GATEWAY), "data/" + id, null, null, null)
-                .toElasticGateway());
+                .toElasticGateway()
+                .withSite("elastic"));
       }
       new ClusterConfig("elastic", 0, 1, 1, null, nodes).save(cluster.getClusterFile());
       supervisor.launchNode("node-1");

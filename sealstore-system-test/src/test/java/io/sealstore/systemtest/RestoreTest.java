@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ChangeFeed;
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
@@ -17,6 +18,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
 import java.nio.file.Files;
@@ -128,6 +130,7 @@ class RestoreTest {
       assertFailure(() -> openFeed(client, firstRestoreEnd).readPage(), Reason.POSITION_TRIMMED);
       List<Position> positions = putSeats(client, LATER_COMMIT_COUNT);
       assertThat(readPositions(openFeed(client, start), positions.getLast())).isEqualTo(positions);
+      waitUntilTrimmedThroughCheckpoint(target);
       runCommand("log", "verify", "--config", target.getClusterFile()).assertSuccess();
       target.runSubcommand("backup", "--to", directory.resolve("second-backup")).assertSuccess();
     }
@@ -262,5 +265,19 @@ class RestoreTest {
 
   private static Position putSeat(SealstoreClient client) {
     return client.commitConditionally(Map.of(), writes -> writes.put(SEAT, new byte[1])).position();
+  }
+
+  /** The last trim of the restore's checkpoint comes 5 s later, and would overtake a comparison. */
+  private static void waitUntilTrimmedThroughCheckpoint(ProcessCluster cluster) throws Exception {
+    try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()))) {
+      long startOffset =
+          admin.fetchMetrics("reader-1").join().samples().stream()
+              .filter(sample -> sample.name().equals("checkpoint_start_offset"))
+              .findFirst()
+              .orElseThrow()
+              .value();
+      cluster.waitUntilStatus(
+          status -> Position.getOffset(status.get("trimPosition").asLong()) > startOffset);
+    }
   }
 }
