@@ -12,7 +12,7 @@ public interface Directory {
   /** Starts the name of each file that a storage node keeps for the file service. */
   String STORED_FILE_PREFIX = "stored-";
 
-  /** Returns the file names in ascending order. */
+  /** Returns the file names in ascending order, without the lock file, which nothing may open. */
   List<String> listFiles() throws IOException;
 
   /** Opens the file {@code name}, which is created empty if it does not exist. */

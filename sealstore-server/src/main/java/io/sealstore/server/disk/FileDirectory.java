@@ -54,6 +54,7 @@ public final class FileDirectory implements Directory {
       return files
           .filter(file -> !Files.isDirectory(file))
           .map(file -> file.getFileName().toString())
+          .filter(name -> !name.equals(FileDisk.LOCK_FILE_NAME))
           .sorted()
           .toList();
     }

@@ -8,13 +8,14 @@ import io.sealstore.log.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,7 +24,11 @@ import java.util.function.Consumer;
 
 /** One incarnation's exclusive use of a data directory, with one thread for each queue. */
 public final class FileDisk implements Disk, Closeable {
-  private static final String LOCK_FILE_NAME = "lock";
+  /** Closing any descriptor of this file releases the process's lock, so it is opened only once. */
+  static final String LOCK_FILE_NAME = "lock";
+
+  /** The real paths of the directories that this process has locked. */
+  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Executor eventLoop;
   private final Consumer<Throwable> onFailure;
@@ -44,11 +49,11 @@ public final class FileDisk implements Disk, Closeable {
         path.toAbsolutePath(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     DirectoryPermissions.checkAccess(path, path.resolve(LOCK_FILE_NAME));
-    FileChannel lockChannel = lockDirectory(path);
+    Closeable lock = lockDirectory(path);
     var files = new FileDirectory(path);
     Closeable resources =
         () -> {
-          try (lockChannel) {
+          try (lock) {
             files.closeFiles();
           }
         };
@@ -128,17 +133,40 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  private static FileChannel lockDirectory(Path path) throws IOException {
+  private static Closeable lockDirectory(Path path) throws IOException {
+    Path realPath = path.toRealPath();
+    if (!LOCKED_PATHS.add(realPath)) {
+      throw createInUseFailure(path);
+    }
+    FileChannel channel;
+    try {
+      channel = openLockedChannel(path);
+    } catch (IOException e) {
+      LOCKED_PATHS.remove(realPath);
+      throw e;
+    }
+    return () -> {
+      if (channel.isOpen()) {
+        try {
+          channel.close();
+        } finally {
+          LOCKED_PATHS.remove(realPath);
+        }
+      }
+    };
+  }
+
+  private static FileChannel openLockedChannel(Path path) throws IOException {
     FileChannel channel =
         FileDirectory.openPrivateFile(path.resolve(LOCK_FILE_NAME), CREATE, WRITE);
-    try {
-      if (channel.tryLock() == null) {
-        throw new OverlappingFileLockException();
-      }
-      return channel;
-    } catch (OverlappingFileLockException e) {
+    if (channel.tryLock() == null) {
       channel.close();
-      throw new IOException("dataDirectory=" + path + " is in use by another running node", e);
+      throw createInUseFailure(path);
     }
+    return channel;
+  }
+
+  private static IOException createInUseFailure(Path path) {
+    return new IOException("dataDirectory=" + path + " is in use by another running node");
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.sealstore.log.disk.DeviceCheck;
 import io.sealstore.log.disk.Disk.Queue;
 import io.sealstore.log.disk.Disk.Task;
 import io.sealstore.log.disk.DiskFile;
@@ -216,6 +217,38 @@ class FileDiskTest {
 
     assertThat(failures).singleElement().isInstanceOf(IOException.class);
     assertThat(results).isEmpty();
+  }
+
+  @Test
+  void keepsLockAfterDeviceCheck() throws Exception {
+    try (FileDisk disk = openDisk()) {
+      runTask(
+          disk,
+          directory -> {
+            DeviceCheck.checkDevice(directory, new IOException("a failed read"));
+            return true;
+          });
+
+      assertThat(hasKernelLock()).isTrue();
+    }
+  }
+
+  @Test
+  void keepsLockAfterRefusalInSameProcess() throws Exception {
+    try (FileDisk _ = openDisk()) {
+      assertThatThrownBy(this::openDisk).hasMessageContaining("in use");
+
+      assertThat(hasKernelLock()).isTrue();
+    }
+    assertThat(hasKernelLock()).isFalse();
+  }
+
+  /** The JVM's own table still lists a lock that the kernel has released. */
+  private boolean hasKernelLock() throws IOException {
+    Object inode = Files.getAttribute(path.resolve("nested/data/lock"), "unix:ino");
+    String pattern = ".* POSIX .* %d \\S+:%s .*".formatted(ProcessHandle.current().pid(), inode);
+    return Files.readAllLines(Path.of("/proc/locks")).stream()
+        .anyMatch(line -> line.matches(pattern));
   }
 
   private FileDisk openDisk() throws IOException {
