@@ -129,7 +129,8 @@ final class LogScrubber {
     }
     List<EntryLocation> locations = scan.collectNextEntries(stepBytes);
     if (locations.isEmpty()) {
-      finishScan();
+      isReading = true;
+      log.checkRequiredFiles(this::finishScan);
     } else {
       startRead(locations);
     }
@@ -157,6 +158,7 @@ final class LogScrubber {
   }
 
   private void finishScan() {
+    isReading = false;
     scan = null;
     if (!hasDamageDuringScan) {
       isVerified = true;

@@ -16,6 +16,8 @@ import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catching up, scrubbing and checksum failures (rules 3 and 6). */
 class RepairTest {
@@ -220,6 +222,23 @@ class RepairTest {
     restarted.deliver(fixture.createLayout(1, List.of(), member));
     fixture.runFor(1000);
     assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 18);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage.progress", "storage.progress2", ".log"})
+  void endsIncarnationIfFileInUseIsDeleted(String suffix) {
+    Node member = fixture.startMember(StorageFixture.createSettings(0, 400_000));
+    member.writeEntries(1, 1, 3);
+    fixture.runFor(1000);
+
+    // The last log file is the prepared one, which holds no entry.
+    String name =
+        member.disk.listFiles().stream().filter(file -> file.endsWith(suffix)).toList().getLast();
+    member.disk.deleteFile(name);
+    fixture.expectsFailure = true;
+    fixture.runFor(1000);
+
+    assertThat(member.failure).isInstanceOf(DamagedEntryException.class).hasMessageContaining(name);
   }
 
   private void waitUntilRepaired(Node node) {

@@ -11,10 +11,12 @@ import io.sealstore.log.storage.file.StorageState.SealRecord;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,7 @@ public final class LocalLog {
   private static final Logger LOG = LoggerFactory.getLogger(LocalLog.class);
 
   private final NodeContext context;
+  private final Disk disk;
   private final EntryIndex index;
   private final StateStore state;
   private final FileCatalog catalog;
@@ -45,6 +48,7 @@ public final class LocalLog {
       ProgressStore progress,
       LogWriter writer) {
     this.context = context;
+    this.disk = disk;
     this.index = loaded.index();
     this.readRetry = new ReadRetry(context, disk, settings, index, loaded.damagedFiles());
     this.progress = progress;
@@ -271,6 +275,29 @@ public final class LocalLog {
     damageHandler.handleDamage(location);
   }
 
+  /**
+   * Runs {@code onPresent} if the files exist that a start needs to trust the end of the log, and
+   * otherwise ends the incarnation. Writes to a deleted file succeed, and no read would find it.
+   */
+  public void checkRequiredFiles(Runnable onPresent) {
+    List<String> earlierNames = listRequiredNames();
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        directory -> Set.copyOf(directory.listFiles()),
+        names -> {
+          // The writer may have created or retired a file during the task.
+          List<String> missingNames =
+              earlierNames.stream()
+                  .filter(name -> !names.contains(name))
+                  .filter(listRequiredNames()::contains)
+                  .toList();
+          if (!missingNames.isEmpty()) {
+            throw new DamagedEntryException("files=" + missingNames + " were deleted while in use");
+          }
+          onPresent.run();
+        });
+  }
+
   /** Passes the offset of each damaged entry that was dropped to {@code listener}. */
   public void addDamageListener(LongConsumer listener) {
     damageHandler.addListener(listener);
@@ -281,6 +308,13 @@ public final class LocalLog {
     if (!space.isDiskFull()) {
       state.updateState(old -> old.withFiles(old.files()), () -> {});
     }
+  }
+
+  private List<String> listRequiredNames() {
+    return Stream.concat(
+            ProgressFile.NAMES.stream(),
+            state.getLatestState().files().unfinishedFiles().stream().map(LogFile::getName))
+        .toList();
   }
 
   private void applyTrim() {

@@ -1,0 +1,13 @@
+# storage-deleted-progress-files-never-repaired
+
+**Found by** an independent tester (a model), on real processes. **Fixed.**
+
+**Symptom.** A running replica's checkpoint and progress files were deleted. It repaired the former and reported itself healthy. After a restart with one other empty disk, the cluster refused to serve.
+
+**Cause.** `ProgressFile` keeps its handles, so it wrote to deleted files, and nothing read them before the next start. The prepared next log file holds no entry, and so was never read either.
+
+**Fix.** Each scan of `LogScrubber` ends with a check that the progress files and the unfinished log files exist. Otherwise the incarnation ends, and the next one counts as an old disk until an epoch has named it.
+
+**Test.** `RepairTest.endsIncarnationIfFileInUseIsDeleted`.
+
+**Cost.** One listing of the directory per scan, at most ten per second. The scan does not read the progress files: each commit overwrites one of them.
