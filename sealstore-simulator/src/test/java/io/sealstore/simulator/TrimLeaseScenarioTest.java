@@ -122,6 +122,50 @@ class TrimLeaseScenarioTest {
     overwriteRecordsUnderLease(/* checkpointsPerCopy= */ 4, /* chunkBytes= */ 16 << 10);
   }
 
+  @Test
+  void keepsTheLeasedLogWhileOneReplicaIsFull() {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, 0))) {
+      var client = new ScenarioClient(cluster);
+      fillLastReplica(cluster, client);
+      long leasedOffset = cluster.getLogOracle().getEndOffset() - 1;
+      sendLease(cluster, leasedOffset);
+      client.commitRecord(0, 1);
+
+      cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
+      cluster.runFor(LEASE.minusSeconds(1));
+
+      assertThat(getTrimOffset(cluster)).isEqualTo(leasedOffset);
+      cluster.waitUntil(() -> getTrimOffset(cluster) > leasedOffset, RECOVERY_TIMEOUT);
+    }
+  }
+
+  @Test
+  void refusesNoCommitWhileOneReplicaIsFull() {
+    ClusterSpec spec =
+        SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20);
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, spec)) {
+      var client = new ScenarioClient(cluster);
+      fillLastReplica(cluster, client);
+
+      for (int index = 0; index < 2 * SmallDiskClusters.RECORD_COUNT; index++) {
+        client.commitRecord(index % SmallDiskClusters.RECORD_COUNT, SmallDiskClusters.RECORD_BYTES);
+        cluster.runFor(SmallDiskClusters.COMMIT_INTERVAL);
+
+        assertThat(cluster.getNode("reader-0").getHealth().reader().slowdownPercent()).isZero();
+      }
+    }
+  }
+
+  private static void fillLastReplica(SimulatedCluster cluster, ScenarioClient client) {
+    SimulatedNode replica = cluster.getReplicas(0).getLast();
+    replica.getDirectory().fillFileSystem(/* freeBytes= */ 0);
+    for (int index = 0; index < 100; index++) {
+      client.commitRecord(index, SmallDiskClusters.RECORD_BYTES);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(replica.getHealth().storage().isDiskFull()).isTrue();
+  }
+
   private static void overwriteRecordsUnderLease(double checkpointsPerCopy, int chunkBytes) {
     ClusterSpec spec =
         SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20, chunkBytes);

@@ -296,8 +296,10 @@ public sealed interface LayoutMessage extends Message {
   /**
    * Answers some heartbeats of readers and gateways.
    *
-   * @param capacityBytes the size of the whole log at which the first replica becomes full
-   * @param headroomBytes how much the log can grow until then
+   * @param capacityBytes the size of the whole log at which the first replica becomes full, except
+   *     for up to f of each stripe that are too small to plan for
+   * @param headroomBytes how much the log can grow until fewer than f+1 replicas of a stripe have
+   *     space
    * @param checkpointBytes the expected size of the next cycle of checkpoints
    * @param entryOverheadBytes the most disk space that an entry takes beyond its size
    * @param slowdownPercent the highest that a serving reader reports

@@ -15,7 +15,6 @@ import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -95,32 +94,24 @@ public final class DiskBudgetReporter {
 
   private void updateBudget() {
     informedNodeIds.clear();
-
-    long capacityBytes = Long.MAX_VALUE;
-    int overheadBytes = 0;
+    long checkpointBytes = updateCheckpointBytes();
     List<Group> stripes = cluster.getLayout().stripes();
-    long[] headroomBytes = new long[stripes.size()];
-    Arrays.fill(headroomBytes, Long.MAX_VALUE);
-    for (int index = 0; index < stripes.size(); index++) {
-      for (Member replica : stripes.get(index).members()) {
-        DiskSpace disk = monitor.getHealth(replica.nodeId()).storage().disk();
-        if (monitor.isUp(replica) && !disk.equals(DiskSpace.UNKNOWN)) {
-          // Entries are spread evenly, so the smallest disk limits every stripe.
-          capacityBytes = Math.min(capacityBytes, stripes.size() * disk.capacityBytes());
-          overheadBytes = Math.max(overheadBytes, disk.entryOverheadBytes());
-          headroomBytes[index] =
-              Math.min(
-                  headroomBytes[index],
-                  stripes.size() * (disk.capacityBytes() - disk.storedBytes()));
-        }
-      }
-    }
+    List<StripeSpace> spaces = stripes.stream().map(this::measureSpace).toList();
+    // Entries are spread evenly, so the smallest stripe limits all others.
+    long capacityBytes =
+        spaces.stream()
+            .mapToLong(space -> space.computePlannedCapacity(checkpointBytes))
+            .reduce(Long.MAX_VALUE, Math::min);
+    long[] headroomBytes =
+        spaces.stream().mapToLong(space -> space.computePlannedHeadroom(checkpointBytes)).toArray();
     budget =
         new DiskBudget(
             filterCapacity(recentCapacities, capacityBytes),
-            LongStream.of(headroomBytes).min().orElse(Long.MAX_VALUE),
-            updateCheckpointBytes(),
-            overheadBytes,
+            spaces.stream()
+                .mapToLong(StripeSpace::computeQuorumHeadroom)
+                .reduce(Long.MAX_VALUE, Math::min),
+            checkpointBytes,
+            spaces.stream().mapToInt(StripeSpace::getEntryOverheadBytes).reduce(0, Math::max),
             recentSlowdownPercent,
             selectFullerStripes(headroomBytes, capacityBytes),
             filterCapacity(
@@ -130,6 +121,18 @@ public final class DiskBudgetReporter {
                     .min()
                     .orElse(Long.MAX_VALUE)));
     recentSlowdownPercent = 0;
+  }
+
+  private StripeSpace measureSpace(Group stripe) {
+    Layout layout = cluster.getLayout();
+    return new StripeSpace(
+        stripe.members().stream()
+            .filter(monitor::isUp)
+            .map(replica -> monitor.getHealth(replica.nodeId()).storage().disk())
+            .filter(disk -> !disk.equals(DiskSpace.UNKNOWN))
+            .toList(),
+        layout.getQuorumSize(),
+        layout.stripes().size());
   }
 
   /**
