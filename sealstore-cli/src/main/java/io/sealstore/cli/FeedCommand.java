@@ -77,11 +77,12 @@ final class FeedCommand {
           new FeedDefinition(name, new ChangeFilter(tables, partitionPrefix), retention.toMillis());
       try (var admin = new FeedAdmin(config.loadClientConfig(Access.ADMIN))) {
         long position = admin.createFeed(definition).value();
-        FeedReport report = admin.fetchReport(position);
+        FeedReport report = fetchReportIfPossible(admin, position);
         Long allowedSeconds = report.allowedRetentionSeconds();
         String text =
-            "The feed %s continues after position %d. %s"
-                .formatted(name, position, report.describeLimit());
+            "The feed %s continues after position %d.%s"
+                .formatted(
+                    name, position, report.limitBytes() > 0 ? " " + report.describeLimit() : "");
         if (allowedSeconds != null && allowedSeconds < retention.toSeconds()) {
           text +=
               " Warning: that is less than its retention of %s."
@@ -92,6 +93,17 @@ final class FeedCommand {
             text);
       }
       return ExitCode.OK;
+    }
+
+    /** The feed exists, so the command must not fail. */
+    private static FeedReport fetchReportIfPossible(FeedAdmin admin, long position)
+        throws InterruptedException {
+      try {
+        return admin.fetchReport(position);
+      } catch (IOException e) {
+        System.err.println("sealstore: the space for feeds is unknown: " + e.getMessage());
+        return new FeedReport(List.of(), 0, null);
+      }
     }
   }
 

@@ -20,8 +20,11 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.FeedsReply;
 import io.sealstore.protocol.message.AdminMessage.FeedsRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedLookupRequest;
 import io.sealstore.protocol.transaction.FeedUsage;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.time.Duration;
@@ -30,6 +33,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A named feed whose consumer is down while checkpoints follow each other (rule 18). */
 @SuppressWarnings("NullAway.Init")
@@ -182,6 +187,84 @@ class NamedFeedScenarioTest {
 
     assertThat(getReader().getMetric("reader_verdict_history_bytes")).isGreaterThan(32 << 10);
     assertThat(getReader().getCounter("feed_archives")).isZero();
+  }
+
+  @Test
+  void warnsOnIdleCluster() {
+    startCluster(Long.MAX_VALUE);
+    createFeed(Duration.ofSeconds(40));
+    commitSales(/* count= */ 1, /* valueBytes= */ 100);
+
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(fetchUsage().usedPercent()).isBetween(70, 80);
+  }
+
+  @Test
+  void warnsForHalfOfRetentionAfterLongerOutage() {
+    startCluster(Long.MAX_VALUE);
+    createFeed(Duration.ofSeconds(40));
+    commitSales(/* count= */ 1, /* valueBytes= */ 100);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.runFor(Duration.ofSeconds(60));
+    cluster.startNodes();
+    cluster.waitUntilServing();
+    // The first message ends the operator's connection to the previous incarnation.
+    cluster.getOperator().sendRequest(getReader().getId(), FeedsRequest::new);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    commitSales(/* count= */ 1, /* valueBytes= */ 100);
+    runCheckpoint();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(fetchUsage().usedPercent()).isEqualTo(100);
+    assertFeedHasSalesFrom(0);
+    cluster.pollUntil("the feed is overtaken", () -> fetchUsage().isOvertaken());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsAtCreationAfterInterruptedCommand(boolean acknowledgesEarlierPosition) {
+    startCluster(Long.MAX_VALUE);
+    commitSales(/* count= */ 2, /* valueBytes= */ 100);
+    runCheckpoint();
+    commitSales(/* count= */ 3, /* valueBytes= */ 100);
+    MessageRule lookups = cluster.holdMessages(FeedLookupRequest.class);
+
+    assertThatThrownBy(() -> createFeed(Duration.ofHours(1)))
+        .hasCauseInstanceOf(FeedChanges.UnconfirmedCreationException.class);
+
+    lookups.dropMessages();
+    commitSales(/* count= */ 2, /* valueBytes= */ 100);
+    assertThat(fetchUsage().isOvertaken()).isFalse();
+    if (acknowledgesEarlierPosition) {
+      acknowledgePosition(commitPositions.get(2).value());
+    }
+    assertFeedHasSalesFrom(5);
+  }
+
+  @Test
+  void keepsNewFeedWhenDelayedDeletionResumes() {
+    startCluster(Long.MAX_VALUE);
+    createFeed(Duration.ofHours(1));
+    SimulatedClient delayedClient = cluster.connectClient();
+    MessageRule commits =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof CommitRequest
+                    && sent.senderId().equals(delayedClient.getId()));
+    var delayedDeletion = FeedChanges.deleteFeed(delayedClient.getApi(), definition.name());
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.waitForResult(FeedChanges.deleteFeed(client, definition.name()));
+    createFeed(Duration.ofHours(1));
+    commitSales(/* count= */ 2, /* valueBytes= */ 100);
+
+    commits.releaseMessages();
+
+    assertThatThrownBy(() -> cluster.waitForResult(delayedDeletion))
+        .hasMessageContaining("created again");
+    assertFeedHasSalesFrom(0);
   }
 
   private void startCluster(long diskBytes) {

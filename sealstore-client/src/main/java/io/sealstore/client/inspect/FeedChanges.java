@@ -1,5 +1,7 @@
 package io.sealstore.client.inspect;
 
+import static io.sealstore.protocol.transaction.FeedKeys.UNSTARTED_POSITION;
+
 import io.sealstore.FeedDefinition;
 import io.sealstore.Key;
 import io.sealstore.Limits;
@@ -15,6 +17,7 @@ import io.sealstore.protocol.transaction.Priority;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The transactions that create and delete named feeds (rule 18). They need {@code admin} access.
@@ -25,12 +28,21 @@ import java.util.concurrent.CompletableFuture;
 public final class FeedChanges {
   private static final int MAX_FEED_COUNT = 256;
 
-  /** A record cannot name its own position, so a new feed has this one, below every commit. */
-  private static final long UNSTARTED_POSITION = 1;
-
   /** An overload may be the reason for the change. */
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withPriority(Priority.HIGH);
+
+  /** A feed has been created, but the request for its position has failed. */
+  public static final class UnconfirmedCreationException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    UnconfirmedCreationException(String name, Throwable cause) {
+      super(
+          "feed=%s has been created, but its position is unconfirmed; repeat the command, or delete the feed (%s)"
+              .formatted(name, cause.getMessage()),
+          cause);
+    }
+  }
 
   private FeedChanges() {}
 
@@ -49,13 +61,19 @@ public final class FeedChanges {
                     .scan(ScanQuery.ofPartition(FeedKeys.PARTITION).withLimit(MAX_FEED_COUNT))
                     .thenApply(
                         page -> addFeed(transaction, page.records(), definition, counterName)))
-        .thenCompose(
-            result -> startFeed(client, definition, result.value().orElse(result.position())));
+        .thenCompose(result ->
+            result.value().isPresent()
+                ? startFeed(client, definition, result.value().get())
+                : startFeed(client, definition, result.position())
+                    .exceptionallyCompose(failure ->
+                        CompletableFuture.failedFuture(
+                            new UnconfirmedCreationException(definition.name(), failure))));
   }
 
   /**
-   * Moves an unstarted feed to {@code creation}, the version of its record. A started one keeps its
-   * position, because a restore raises that version above changes that the feed has not delivered.
+   * The lookup moves an unstarted feed to {@code creation}, the version of its record, except at a
+   * gateway of version 5. A started feed keeps its position, because a restore raises that version
+   * above changes that the feed has not delivered.
    */
   private static CompletableFuture<StoredFeed> startFeed(
       AsyncSealstoreClient client, FeedDefinition definition, Position creation) {
@@ -67,19 +85,32 @@ public final class FeedChanges {
                 : CompletableFuture.completedFuture(feed));
   }
 
-  /** Fails with {@link IllegalArgumentException} if there is no such feed. */
+  /**
+   * Deletes the feed that the first attempt finds. Fails with {@link IllegalArgumentException} if
+   * there is none, or if another feed has replaced it before a later attempt.
+   */
   public static CompletableFuture<?> deleteFeed(AsyncSealstoreClient client, String name) {
+    ScanQuery query = ScanQuery.ofPartition(FeedKeys.PARTITION).withLimit(MAX_FEED_COUNT);
     Key recordKey = FeedKeys.createRecordKey(name);
+    var firstVersion = new AtomicLong();
     return client.runTransaction(
         OPTIONS,
         transaction ->
             transaction
-                .get(recordKey)
-                .thenCompose(value -> {
-                  Key counterName =
-                      FeedKeys.PARTITION.withSortKey(
-                          value.orElseThrow(() ->
-                              new IllegalArgumentException("feed=" + name + " does not exist")));
+                .scan(query)
+                .thenCompose(page -> {
+                  VersionedRecord record =
+                      page.records().stream()
+                          .filter(each -> each.key().equals(recordKey))
+                          .findFirst()
+                          .orElseThrow(() ->
+                              new IllegalArgumentException("feed=" + name + " does not exist"));
+                  firstVersion.compareAndSet(0, record.version());
+                  if (record.version() != firstVersion.get()) {
+                    throw new IllegalArgumentException(
+                        "feed=" + name + " was deleted and created again meanwhile, and is kept");
+                  }
+                  Key counterName = FeedKeys.PARTITION.withSortKey(record.value());
                   transaction.delete(recordKey);
                   return transaction
                       .getCounter(counterName)

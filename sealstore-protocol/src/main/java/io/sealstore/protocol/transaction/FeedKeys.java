@@ -18,6 +18,12 @@ public final class FeedKeys {
   /** The first cluster version in which every reader holds the log for feeds. */
   public static final int FIRST_VERSION = 5;
 
+  /**
+   * The counter of a new feed, because a record cannot name its own position. The feed starts at
+   * the version of its record, which the first request for it stores in the counter.
+   */
+  public static final long UNSTARTED_POSITION = 1;
+
   public static final Key PARTITION = Key.ofSystemTable("feeds", new byte[0], new byte[0]);
 
   private static final byte[] TABLE_NAME = PARTITION.getTable().getBytes(UTF_8);

@@ -1,5 +1,6 @@
 package io.sealstore.simulator.oracle;
 
+import io.sealstore.FeedDefinition;
 import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -8,6 +9,7 @@ import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.simulator.runtime.Simulation;
@@ -42,31 +44,53 @@ final class ClosureOracle {
     acknowledgements.add(request);
   }
 
-  /** A gateway raises the counter of a feed to an acknowledged position (rule 18). */
-  @Nullable CommitRequest findAcknowledgement(RecordView record) {
+  /**
+   * A gateway raises the counter of a feed to its creation, or an acknowledged position (rule 18).
+   */
+  @Nullable CommitRequest findAcknowledgement(RecordView record, StateModel model) {
     if (record.getCounterUpdates().size() != 1) {
       return null;
     }
     CounterUpdate update = record.getCounterUpdates().getFirst();
+    Key recordKey = findRecordKey(update.key());
+    if (record.hasKeyReads() && recordKey != null) {
+      long creation = model.getValue(recordKey, record.getSnapshot()).version();
+      long delta = creation - FeedKeys.UNSTARTED_POSITION;
+      return update.equals(new CounterUpdate(update.key(), delta, creation, creation))
+          ? createRequest(
+              record, new ReadSet(new long[] {recordKey.getHash()}, List.of()), Priority.NORMAL)
+          : null;
+    }
     for (FeedAcknowledgementRequest request : acknowledgements) {
       Key key = FeedKeys.createCounterName(request.definition()).toCounterKey();
       long position = request.position();
       if (update.delta() > 0
           && update.delta() < position
           && update.equals(new CounterUpdate(key, update.delta(), position, position))) {
-        var transaction =
-            new TransactionRecord(
-                record.getId(),
-                record.getOriginPosition(),
-                record.getSnapshot(),
-                ReadSet.EMPTY,
-                List.of(),
-                List.of(update));
-        return new CommitRequest(
-            0, request.priority(), /* isResubmission= */ false, transaction, List.of());
+        return createRequest(record, ReadSet.EMPTY, request.priority());
       }
     }
     return null;
+  }
+
+  private static @Nullable Key findRecordKey(Key counterKey) {
+    FeedDefinition definition =
+        FeedKeys.isFeedKey(counterKey.getEncoded(), 0)
+            ? FeedKeys.decodeDefinition(counterKey.getSortKeyBytes())
+            : null;
+    return definition == null ? null : FeedKeys.createRecordKey(definition.name());
+  }
+
+  private static CommitRequest createRequest(RecordView record, ReadSet reads, Priority priority) {
+    var transaction =
+        new TransactionRecord(
+            record.getId(),
+            record.getOriginPosition(),
+            record.getSnapshot(),
+            reads,
+            List.of(),
+            record.getCounterUpdates());
+    return new CommitRequest(0, priority, /* isResubmission= */ false, transaction, List.of());
   }
 
   /** A gateway that closes a key reads and writes its record, or only tests its deadline. */

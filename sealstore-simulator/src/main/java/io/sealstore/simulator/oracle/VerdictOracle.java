@@ -146,7 +146,7 @@ public final class VerdictOracle {
 
   private @Nullable CommitRequest findRequest(RecordView record, long position) {
     CommitRequest request = requests.get(record.getId());
-    if (request == null && (request = closures.findAcknowledgement(record)) != null) {
+    if (request == null && (request = closures.findAcknowledgement(record, model)) != null) {
       expiries.observeTransaction(record.getId());
     }
     ClosureOracle.Match match = request == null ? closures.findMatch(record, position) : null;

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record FeedReport(
     List<Feed> feeds, long limitBytes, @Nullable Long allowedRetentionSeconds) {
-  /** The alert {@code SealstoreFeedBehind} has the same threshold. */
-  private static final int WARNING_PERCENT = 50;
 
   /** One feed. See {@link FeedUsage}. */
   public record Feed(
@@ -55,7 +53,7 @@ public record FeedReport(
   /** Returns the feeds that are overtaken, or will be soon. */
   public List<Problem> listProblems() {
     return feeds.stream()
-        .filter(feed -> feed.usedPercent() >= WARNING_PERCENT)
+        .filter(feed -> feed.usedPercent() >= FeedUsage.WARNING_PERCENT)
         .map(FeedReport::describeProblem)
         .toList();
   }

@@ -6,6 +6,7 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
@@ -15,9 +16,18 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Trims the log below the checkpoints of all buckets, and lets storage nodes delete replaced files
- * (rule 11), after a delay for restores and backups in progress. Named feeds hold only the log.
- * Every reader does so and repeats it, because {@link Trim} is idempotent. A storage node hears
+ * Decides what storage nodes may delete: the log below the checkpoints of all buckets, and replaced
+ * files (rule 11). Only disks that a commit needs make a holder yield, in this order:
+ *
+ * <ol>
+ *   <li>Named feeds and the standby's uncopied commits hold the log within half of the capacity.
+ *   <li>The delay for loading readers, and the leases of backups and of the standby, hold the log
+ *       and the files until {@link #MIN_HEADROOM_SHARE} is left.
+ *   <li>The rest of the first yields when a stripe is full.
+ *   <li>A former primary never yields.
+ * </ol>
+ *
+ * <p>Every reader decides and repeats it, because {@link Trim} is idempotent. A storage node hears
  * from the readers of one shard only, since the anchor's size and the number of readers both grow
  * with the shard count. If those are down, it copies the trim from its peers.
  */
@@ -104,10 +114,7 @@ final class LogTrimmer {
       dueOffset = Math.max(dueOffset, due.trimOffset());
       dueDeletionOffset = Math.max(dueDeletionOffset, due.anchorOffset());
     }
-    if (diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
-      trimOffset = Math.max(trimOffset, Math.min(safeOffset, hold.offset()));
-      deletionOffset = anchorOffset;
-    } else if (hasSmallDisks) {
+    if (hasSmallDisks) {
       dueOffset = Math.max(dueOffset, safeOffset);
     }
     if (requestOffset > 0 && safeOffset > requestOffset && requestOffset > erasedOffset) {
@@ -115,15 +122,9 @@ final class LogTrimmer {
       dueOffset = Math.max(dueOffset, requestOffset + 1);
       dueDeletionOffset = anchorOffset;
     }
-    // Rule 19: the successor has yet to copy the end of this log, or an operator to export it.
-    if (!context.layouts().getLayout().getReplication().isFormerPrimary(appliedOffset)) {
-      trimOffset = Math.max(trimOffset, leases.limitTrimOffset(Math.min(dueOffset, hold.offset())));
-      deletionOffset =
-          Math.max(
-              deletionOffset,
-              Math.min(dueDeletionOffset, leases.limitTrimOffset(dueDeletionOffset)));
+    if (!mayHoldOnlyCopy(appliedOffset)) {
+      raiseOffsets(safeOffset, anchorOffset);
     }
-
     // A storage node counts as repaired only after a list of files that covers the earlier epochs.
     long epochStartOffset = context.layouts().getLayout().startOffset() - 1;
     if (isAnchorOld
@@ -140,6 +141,29 @@ final class LogTrimmer {
               appliedOffset,
               deletionOffset));
     }
+  }
+
+  /**
+   * Rule 19: the successor has yet to copy the end of this log, or an operator to export it. A
+   * standby that has seen its primary must trim, or full disks could never take the next entry.
+   */
+  private boolean mayHoldOnlyCopy(long appliedOffset) {
+    Replication replication = context.layouts().getLayout().getReplication();
+    return replication.isFormerPrimary(appliedOffset)
+        && (replication.mode() == Replication.Mode.DEPOSED
+            || replication.peerTimeline().equals(Replication.NO_TIMELINE));
+  }
+
+  private void raiseOffsets(long safeOffset, long anchorOffset) {
+    boolean isShortOfSpace =
+        diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE);
+    long logLimit = isShortOfSpace ? safeOffset : leases.limitTrimOffset(dueOffset);
+    long fileLimit =
+        isShortOfSpace
+            ? anchorOffset
+            : Math.min(dueDeletionOffset, leases.limitTrimOffset(dueDeletionOffset));
+    trimOffset = Math.max(trimOffset, Math.min(logLimit, hold.offset()));
+    deletionOffset = Math.max(deletionOffset, fileLimit);
   }
 
   private long computeDelayNanos() {

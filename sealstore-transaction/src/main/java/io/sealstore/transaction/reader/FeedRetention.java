@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides how much log and how many verdicts the named feeds of one {@link ShardState} keep (rule
@@ -39,17 +40,20 @@ final class FeedRetention implements VerdictArchive {
   private final DiskPressureTracker diskPressure;
   private final ShardState state;
   private final StandbyHold standby;
+  private final FeedWarnings warnings;
   private final LogMarks marks = new LogMarks();
 
   FeedRetention(
       NodeContext context,
       DiskPressureTracker diskPressure,
       ShardState state,
-      StandbyHold standby) {
+      StandbyHold standby,
+      FeedWarnings warnings) {
     this.context = context;
     this.diskPressure = diskPressure;
     this.state = state;
     this.standby = standby;
+    this.warnings = warnings;
   }
 
   @Override
@@ -79,10 +83,21 @@ final class FeedRetention implements VerdictArchive {
     }
     long holdOffset = Long.MAX_VALUE;
     List<String> feedNames = new ArrayList<>();
-    for (StoredFeed feed : state.getReplayer().listFeeds()) {
+    List<StoredFeed> feeds = state.getReplayer().listFeeds();
+    long nowMillis = warnings.extendLogTime(now.timeMillis());
+    warnings.updateWarnings(
+        feeds.stream()
+            .filter(feed -> isLagging(feed, nowMillis))
+            .map(StoredFeed::definition)
+            .collect(Collectors.toSet()));
+    for (StoredFeed feed : feeds) {
+      long retentionMillis =
+          warnings.hasCompleteWarning(feed.definition())
+              ? feed.definition().retentionMillis()
+              : Long.MAX_VALUE;
       long offset =
           getNextOffset(feed) < safeOffset
-              ? findHoldOffset(getNextOffset(feed), feed.definition().retentionMillis(), now)
+              ? findHoldOffset(getNextOffset(feed), retentionMillis, now)
               : safeOffset;
       if (offset < safeOffset) {
         holdOffset = Math.min(holdOffset, offset);
@@ -90,7 +105,7 @@ final class FeedRetention implements VerdictArchive {
       }
     }
     if (standby.isActive() && standby.getNextOffset() < safeOffset) {
-      long offset = findHoldOffset(standby.getNextOffset(), StandbyHold.RETENTION.toMillis(), now);
+      long offset = findHoldOffset(standby.getNextOffset(), standby.getRetentionMillis(), now);
       holdOffset = Math.min(holdOffset, Math.max(offset, standby.getErasedEndOffset()));
     }
     return new FeedHold(holdOffset, feedNames);
@@ -149,16 +164,18 @@ final class FeedRetention implements VerdictArchive {
 
   private FeedUsage measureUsage(StoredFeed feed, LogMark now) {
     long nextOffset = getNextOffset(feed);
-    LogMark after = marks.findFirst(mark -> mark.offset() >= nextOffset).orElse(now);
-    LogMark before = marks.findLastOfPrefix(mark -> mark.offset() < nextOffset).orElse(after);
-    long lagMillis =
-        after.timeMillis() == 0 ? 0 : Math.max(0, now.timeMillis() - after.timeMillis());
+    LogMark before =
+        marks
+            .findLastOfPrefix(mark -> mark.offset() < nextOffset)
+            .or(() -> marks.findFirst(_ -> true))
+            .orElse(now);
+    long lagMillis = measureLagMillis(feed, warnings.extendLogTime(now.timeMillis()));
     double heldBytes = countDiskBytes(before, now);
     double usedShare =
         Math.max(
             (double) lagMillis / feed.definition().retentionMillis(),
             heldBytes / Math.max(1, computeLimitBytes()));
-    boolean isOvertaken = nextOffset < state.getHistory().getFirstOffset();
+    boolean isOvertaken = isOvertaken(feed);
     return new FeedUsage(
         feed.definition(),
         feed.position().value(),
@@ -166,6 +183,26 @@ final class FeedRetention implements VerdictArchive {
         lagMillis,
         (long) heldBytes,
         isOvertaken ? 100 : (int) (100 * Math.min(1, usedShare)));
+  }
+
+  private long measureLagMillis(StoredFeed feed, long nowMillis) {
+    long nextOffset = getNextOffset(feed);
+    return marks
+        .findFirst(mark -> mark.offset() >= nextOffset && mark.timeMillis() > 0)
+        .map(mark -> Math.max(0, nowMillis - mark.timeMillis()))
+        .orElse(0L);
+  }
+
+  private boolean isLagging(StoredFeed feed, long nowMillis) {
+    return isOvertaken(feed)
+        || 100 * measureLagMillis(feed, nowMillis)
+            >= FeedUsage.WARNING_PERCENT * feed.definition().retentionMillis();
+  }
+
+  /** Only a gateway knows where an unstarted feed starts. */
+  private boolean isOvertaken(StoredFeed feed) {
+    return feed.position().value() != FeedKeys.UNSTARTED_POSITION
+        && getNextOffset(feed) < state.getHistory().getFirstOffset();
   }
 
   private long computeLimitBytes() {

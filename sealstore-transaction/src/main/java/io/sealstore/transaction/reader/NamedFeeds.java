@@ -36,6 +36,7 @@ final class NamedFeeds {
   private final DiskPressureTracker diskPressure;
   private final ConfirmingAppender appender;
   private final StandbyHold standby;
+  private final FeedWarnings warnings;
   private final Metrics.Counter archiveCounter;
   private @Nullable FeedRetention retention;
   private boolean isAppending;
@@ -51,6 +52,7 @@ final class NamedFeeds {
     this.diskPressure = new DiskPressureTracker(environment);
     this.appender = new ConfirmingAppender(new LogAppender(context));
     this.standby = new StandbyHold(context);
+    this.warnings = new FeedWarnings(environment);
     Metrics metrics = environment.getMetrics();
     this.archiveCounter =
         metrics.getCounter("feed_archives", "Entries of verdicts that this reader has appended");
@@ -69,7 +71,7 @@ final class NamedFeeds {
 
   /** Must precede each restore. */
   VerdictArchive createRetention() {
-    retention = new FeedRetention(context, diskPressure, currentState.get(), standby);
+    retention = new FeedRetention(context, diskPressure, currentState.get(), standby, warnings);
     return retention;
   }
 

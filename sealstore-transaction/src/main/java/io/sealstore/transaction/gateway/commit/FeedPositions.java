@@ -24,6 +24,7 @@ import io.sealstore.transaction.gateway.admission.ClientCall;
 import io.sealstore.transaction.gateway.read.ReadRouter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 final class FeedPositions {
   private static final SnapshotSelector FRESH =
       new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
+
+  /** After these, the counter has changed. */
+  private static final Set<Verdict> REREAD_VERDICTS =
+      Set.of(Verdict.COMMITTED, Verdict.OUT_OF_BOUNDS, Verdict.CONFLICT);
 
   private final AdmissionControl admission;
   private final ReadRouter router;
@@ -55,10 +60,10 @@ final class FeedPositions {
     if (call == null) {
       return;
     }
-    readKey(
+    readKeys(
         call,
         request.priority(),
-        FeedKeys.createRecordKey(request.name()),
+        List.of(FeedKeys.createRecordKey(request.name())),
         reply -> {
           FeedDefinition definition = FeedKeys.decodeDefinition(reply.values().getFirst().value());
           if (definition == null) {
@@ -80,15 +85,16 @@ final class FeedPositions {
   private void readPosition(
       ClientCall call, Priority priority, FeedDefinition definition, long minPosition) {
     Key key = FeedKeys.createCounterName(definition).toCounterKey();
-    readKey(
+    readKeys(
         call,
         priority,
-        key,
+        List.of(key),
         reply -> {
-          VersionedValue counter = reply.values().getFirst();
-          long position = counter.isPresent() ? ByteBuffer.wrap(counter.value()).getLong() : 0;
+          long position = decodePosition(reply.values().getFirst());
           if (position <= 0) {
             refuseRequest(call, "feed=" + definition.name() + " was deleted or replaced");
+          } else if (position == FeedKeys.UNSTARTED_POSITION) {
+            startFeed(call, priority, definition, minPosition);
           } else if (position >= minPosition) {
             call.sendReply(new FeedReply(call.requestId(), definition, position));
           } else if (minPosition > reply.snapshot()) {
@@ -99,7 +105,33 @@ final class FeedPositions {
           } else {
             // The bounds make the update fail if the counter has changed since the read.
             var update = new CounterUpdate(key, minPosition - position, minPosition, minPosition);
-            appendUpdate(call, priority, definition, reply.snapshot(), update);
+            appendUpdate(
+                call, priority, definition, reply.snapshot(), ReadSet.EMPTY, update, minPosition);
+          }
+        });
+  }
+
+  /** Stores the position of the feed's creation, and then continues with {@link #readPosition}. */
+  private void startFeed(
+      ClientCall call, Priority priority, FeedDefinition definition, long minPosition) {
+    Key key = FeedKeys.createCounterName(definition).toCounterKey();
+    Key recordKey = FeedKeys.createRecordKey(definition.name());
+    readKeys(
+        call,
+        priority,
+        List.of(key, recordKey),
+        reply -> {
+          VersionedValue record = reply.values().getLast();
+          if (decodePosition(reply.values().getFirst()) != FeedKeys.UNSTARTED_POSITION) {
+            readPosition(call, priority, definition, minPosition);
+          } else if (!record.isPresent()) {
+            refuseRequest(call, "feed=" + definition.name() + " does not exist");
+          } else {
+            long start = record.version();
+            var update = new CounterUpdate(key, start - FeedKeys.UNSTARTED_POSITION, start, start);
+            // The bounds would accept a feed that was deleted and created again.
+            var reads = new ReadSet(new long[] {recordKey.getHash()}, List.of());
+            appendUpdate(call, priority, definition, reply.snapshot(), reads, update, minPosition);
           }
         });
   }
@@ -109,15 +141,18 @@ final class FeedPositions {
       Priority priority,
       FeedDefinition definition,
       long snapshot,
-      CounterUpdate update) {
+      ReadSet reads,
+      CounterUpdate update,
+      long minPosition) {
     ClientCall step =
         call.createStep(message -> {
           if (!(message instanceof CommitReply reply)) {
             call.sendReply(message);
-          } else if (reply.outcome().verdict() == Verdict.COMMITTED) {
+          } else if (reply.outcome().verdict() == Verdict.COMMITTED
+              && update.minimum() >= minPosition) {
             call.sendReply(new FeedReply(call.requestId(), definition, update.minimum()));
-          } else if (reply.outcome().verdict() == Verdict.OUT_OF_BOUNDS) {
-            readPosition(call, priority, definition, update.minimum());
+          } else if (REREAD_VERDICTS.contains(reply.outcome().verdict())) {
+            readPosition(call, priority, definition, minPosition);
           } else {
             String detail = "the acknowledgement has verdict=" + reply.outcome().verdict();
             call.sendReply(new Refusal(0, Refusal.Reason.UNAVAILABLE, detail));
@@ -127,16 +162,15 @@ final class FeedPositions {
         step,
         priority,
         /* isResubmission= */ false,
-        id ->
-            new TransactionRecord(
-                id, snapshot, snapshot, ReadSet.EMPTY, List.of(), List.of(update)));
+        id -> new TransactionRecord(id, snapshot, snapshot, reads, List.of(), List.of(update)));
   }
 
-  private void readKey(ClientCall call, Priority priority, Key key, Consumer<ReadReply> onRead) {
+  private void readKeys(
+      ClientCall call, Priority priority, List<Key> keys, Consumer<ReadReply> onRead) {
     router.routeRead(
         new ReadRouter.ReadOptions(call.session().id, priority),
         FRESH,
-        List.of(key),
+        keys,
         message -> {
           if (message instanceof ReadReply reply) {
             onRead.accept(reply);
@@ -154,6 +188,10 @@ final class FeedPositions {
         priority,
         /* isContinuation= */ true,
         Limits.MAX_SORT_KEY_BYTES);
+  }
+
+  private static long decodePosition(VersionedValue counter) {
+    return counter.isPresent() ? ByteBuffer.wrap(counter.value()).getLong() : 0;
   }
 
   private static void refuseRequest(ClientCall call, String detail) {
