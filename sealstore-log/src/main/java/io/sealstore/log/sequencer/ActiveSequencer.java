@@ -165,7 +165,7 @@ final class ActiveSequencer implements CopyTarget {
   }
 
   void handleTrim(Trim trim) {
-    publisher.trimBelow(trim.trimOffset());
+    publisher.handleTrim(trim);
   }
 
   void handleDisconnect(Peer peer) {

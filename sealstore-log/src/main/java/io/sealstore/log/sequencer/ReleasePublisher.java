@@ -5,6 +5,7 @@ import static io.sealstore.log.Invariants.checkInvariant;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
@@ -48,9 +49,12 @@ final class ReleasePublisher {
     noOpOffsets.add(offset);
   }
 
-  void trimBelow(long offset) {
-    trimOffset = Math.max(trimOffset, offset);
-    noOpOffsets.headSet(trimOffset).clear();
+  /** Ignores the trim of a reader that has outlived a rollback (rule 16). */
+  void handleTrim(Trim trim) {
+    if (trim.trimOffset() <= publishedOffset && !layout.history().lacksOffset(trim.witness())) {
+      trimOffset = Math.max(trimOffset, trim.trimOffset());
+      noOpOffsets.headSet(trimOffset).clear();
+    }
   }
 
   void publishUpTo(long watermark) {

@@ -2,9 +2,12 @@ package io.sealstore.log.storage;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.Position;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogHistory.Timeline;
+import io.sealstore.protocol.log.Witness;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -12,14 +15,32 @@ import java.util.stream.LongStream;
  * f bad disks. Rejoining would hide the loss, and a trim would delete the last copies.
  */
 final class HistoryCheck {
+  private static final String CAUSE_AND_REMEDY =
+      "Other disks were rolled back or have ignored an fsync. Keep this data directory, and start the node with an empty one";
+
   private HistoryCheck() {}
 
-  /** {@code releasedEnd} is the lowest position that the disk does not know to be released. */
-  static void watchLayouts(NodeContext context, Position releasedEnd) {
-    checkLayout(context.layouts().getLayout(), releasedEnd);
-    context.layouts().addListener(layout -> checkLayout(layout, releasedEnd));
+  static void watchLayouts(NodeContext context, LocalLog log) {
+    Position releasedEnd = log.getDurableState().releasedEnd();
+    Consumer<Layout> check =
+        layout -> {
+          checkLayout(layout, releasedEnd);
+          checkTrim(layout, log.getDurableState().trimWitness());
+        };
+    check.accept(context.layouts().getLayout());
+    context.layouts().addListener(check);
   }
 
+  /** Unlike an epoch number, a witness does not repeat after a rollback. */
+  private static void checkTrim(Layout layout, Witness witness) {
+    if (layout.provesLoss(witness)) {
+      throw new IncompatibleDiskException(
+          "acknowledged commits are lost: this disk has a checkpoint at offset=%s, which the log of epoch=%s lacks. %s"
+              .formatted(witness.offset(), layout.epoch(), CAUSE_AND_REMEDY));
+    }
+  }
+
+  /** {@code releasedEnd} is the lowest position that the disk does not know to be released. */
   private static void checkLayout(Layout layout, Position releasedEnd) {
     // Without the trimmed segments, this is an upper bound of the epoch's end.
     LongStream segmentBounds =
@@ -37,9 +58,8 @@ final class HistoryCheck {
         LongStream.concat(segmentBounds, timelineBounds).reduce(layout.startOffset(), Math::min);
     if (releasedEnd.epoch() < layout.epoch() && endOffset < releasedEnd.offset()) {
       throw new IncompatibleDiskException(
-          ("acknowledged commits are lost: by this disk, epoch=%s has released the offsets below %s, but the cluster ended it at offset=%s."
-                  + " Other disks were rolled back or have ignored an fsync. Keep this data directory, and start the node with an empty one")
-              .formatted(releasedEnd.epoch(), releasedEnd.offset(), endOffset));
+          "acknowledged commits are lost: by this disk, epoch=%s has released the offsets below %s, but the cluster ended it at offset=%s. %s"
+              .formatted(releasedEnd.epoch(), releasedEnd.offset(), endOffset, CAUSE_AND_REMEDY));
     }
   }
 }

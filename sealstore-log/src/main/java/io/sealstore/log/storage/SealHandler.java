@@ -96,7 +96,10 @@ final class SealHandler {
     // A spare can hold a log's id and anchor without any record. A bootstrap must refuse it too.
     boolean hasKnownLog =
         environment.getLogId() != LogIds.NONE || state.trimOffset() > Layout.FIRST_OFFSET;
-    long knownEpoch = Math.max(state.sealedEpoch(), hasKnownLog ? 1 : 0);
+    long knownEpoch =
+        Math.max(
+            state.sealedEpoch(),
+            Math.max(state.trimWitness().timeline().firstEpoch(), hasKnownLog ? 1 : 0));
     return new Sealed(
         seal.requestId(),
         environment.getSelf(),
@@ -106,7 +109,8 @@ final class SealHandler {
         state.releasedEnd().getOffsetIn(epoch),
         index.collectEntryRuns(epoch, Math.max(1, releases.getLayout().stripes().size())),
         index.collectMarkerOffsets(epoch),
-        lostEntryBound.getOffsetIn(epoch));
+        lostEntryBound.getOffsetIn(epoch),
+        state.trimWitness());
   }
 
   private void handleCopy(Peer sender, CopyEntry copy) {

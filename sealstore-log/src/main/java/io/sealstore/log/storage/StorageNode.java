@@ -50,7 +50,7 @@ public final class StorageNode {
         disk,
         settings.files(),
         log -> {
-          HistoryCheck.watchLayouts(context, log.getDurableState().releasedEnd());
+          HistoryCheck.watchLayouts(context, log);
           context
               .layouts()
               .addListener(layout -> {

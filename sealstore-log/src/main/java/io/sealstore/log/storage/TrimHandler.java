@@ -5,20 +5,27 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LiveFiles;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
+import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the trim offset, the anchor (rule 11) and the list of live files. A node that missed a
  * {@link Trim} copies them from another storage node. It never adopts a bare trim offset, because
  * the anchor would then be lost as nodes are replaced, and no reader could restore.
+ *
+ * <p>A node or reader can outlive a rollback of the others. So a trim counts only once this node
+ * knows that its own history has released the trim's offsets (rule 16).
  */
 final class TrimHandler {
   /** A node that knows of no later trim asks only on every such tick. */
@@ -33,6 +40,9 @@ final class TrimHandler {
   private final FileRepairer repairer;
   private long tickCount;
 
+  /** The last trim whose offsets this node did not know to be released. */
+  private @Nullable Trim pendingTrim;
+
   TrimHandler(
       NodeContext context,
       LocalLog log,
@@ -46,7 +56,17 @@ final class TrimHandler {
     this.list = list;
     this.repairer = repairer;
 
-    environment.addMessageHandler(Trim.class, (_, trim) -> handleTrim(trim));
+    environment.addMessageHandler(
+        Trim.class,
+        (_, trim) -> {
+          // The trim of a standby's skip, or of a reader of version 5, has no witness.
+          if (trim.witness().equals(Witness.NONE)) {
+            storeTrim(trim);
+          } else {
+            handleTrim(trim);
+          }
+        });
+    environment.addMessageHandler(Release.class, (_, _) -> storePendingTrim());
     environment.addMessageHandler(
         Anchor.class,
         (_, reply) ->
@@ -57,16 +77,46 @@ final class TrimHandler {
                     reply.anchor(),
                     reply.files(),
                     reply.replayedOffset(),
-                    reply.deletionOffset())));
+                    reply.deletionOffset(),
+                    reply.witness())));
     environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);
     environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::pollAnotherNode);
   }
 
   private void handleTrim(Trim trim) {
+    if (isInHistory(trim)) {
+      storeTrim(trim);
+    } else {
+      pendingTrim = trim;
+      releases.pollSequencer();
+    }
+  }
+
+  private void storePendingTrim() {
+    Trim trim = pendingTrim;
+    if (trim != null && isInHistory(trim)) {
+      pendingTrim = null;
+      storeTrim(trim);
+    }
+  }
+
+  private boolean isInHistory(Trim trim) {
+    Layout layout = releases.getLayout();
+    long endOffset =
+        Math.max(
+            releases.getEndOffset(),
+            log.getDurableState().releasedEnd().getOffsetIn(layout.epoch()));
+    return trim.anchorOffset() < endOffset
+        && trim.trimOffset() <= endOffset
+        && !layout.history().lacksOffset(trim.witness());
+  }
+
+  private void storeTrim(Trim trim) {
     log.trimBelow(
         trim.trimOffset(),
         trim.anchorOffset(),
         trim.anchor(),
+        trim.witness(),
         () ->
             list.updateList(
                 trim.anchorOffset(), trim.files(), trim.replayedOffset(), trim.deletionOffset()));
@@ -74,6 +124,12 @@ final class TrimHandler {
 
   private void handleAnchorRequest(Peer sender, AnchorRequest request) {
     StorageState state = log.getDurableState();
+    Layout layout = releases.getLayout();
+    // A reader would restore from the anchor before it could compare the witness with a layout.
+    if (!state.trimWitness().equals(Witness.NONE)
+        && (!layout.isBootstrapped() || layout.history().lacksOffset(state.trimWitness()))) {
+      return;
+    }
     boolean hasList = list.getAnchorOffset() == state.anchorOffset();
     sender.send(
         new Anchor(
@@ -83,7 +139,8 @@ final class TrimHandler {
             state.anchor(),
             hasList ? list.getLiveFiles() : LiveFiles.NONE,
             hasList ? list.getReplayedOffset() : 0,
-            list.getDeletionOffset()));
+            list.getDeletionOffset(),
+            state.trimWitness()));
   }
 
   private void pollAnotherNode() {

@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.log.StoredFile;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.protocol.message.FileMessage.FileStored;
 import io.sealstore.protocol.message.FileMessage.Inventory;
@@ -245,7 +246,8 @@ class FileServiceTest {
   private static Trim createTrim(
       long anchorOffset, long minUploadOffset, long deletionOffset, StoredFile... files) {
     var liveFiles = new LiveFiles(minUploadOffset, List.of(files));
-    return new Trim(1, anchorOffset, new byte[1], liveFiles, anchorOffset, deletionOffset);
+    return new Trim(
+        1, anchorOffset, new byte[1], liveFiles, anchorOffset, deletionOffset, Witness.NONE);
   }
 
   private static void deliverToAll(Message message, Node... nodes) {

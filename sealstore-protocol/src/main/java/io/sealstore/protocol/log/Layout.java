@@ -120,6 +120,11 @@ public record Layout(
     return history.replication();
   }
 
+  /** Returns whether neither this layout nor any later one has the offset of {@code witness}. */
+  public boolean provesLoss(Witness witness) {
+    return witness.timeline().firstEpoch() <= epoch && history.lacksOffset(witness);
+  }
+
   /** Returns whether the sequencer of this epoch grants offsets (rule 19). */
   public boolean isPrimary() {
     return history.replication().mode() == Replication.Mode.PRIMARY;

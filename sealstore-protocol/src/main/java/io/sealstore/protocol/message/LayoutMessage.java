@@ -34,6 +34,7 @@ public sealed interface LayoutMessage extends Message {
    * @param releasedOffset a lower bound of the sequencer's watermark
    * @param entryRuns triples {@code (firstOffset, stride, count)} that list the stored entries
    * @param lostOffset the disk has damaged entries at unknown offsets up to this one, or 0
+   * @param trimWitness that of the stored {@link LogMessage.Trim}
    */
   @WireId(122)
   record Sealed(
@@ -45,8 +46,33 @@ public sealed interface LayoutMessage extends Message {
       long releasedOffset,
       long[] entryRuns,
       long[] markerOffsets,
-      long lostOffset)
+      long lostOffset,
+      @Since(value = 6, isIgnorable = true) Witness trimWitness)
       implements LayoutMessage {
+    /** Creates the reply of a node whose trim has no witness. */
+    public Sealed(
+        long requestId,
+        Member replica,
+        long[] startIncarnations,
+        long highestEpoch,
+        long trimOffset,
+        long releasedOffset,
+        long[] entryRuns,
+        long[] markerOffsets,
+        long lostOffset) {
+      this(
+          requestId,
+          replica,
+          startIncarnations,
+          highestEpoch,
+          trimOffset,
+          releasedOffset,
+          entryRuns,
+          markerOffsets,
+          lostOffset,
+          Witness.NONE);
+    }
+
     /**
      * Returns whether the disk has the start record of {@code namedMember}, the incarnation that
      * the sealed epoch names. Any later incarnation can record a delayed seal (rule 4).

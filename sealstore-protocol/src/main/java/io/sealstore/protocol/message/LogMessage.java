@@ -4,6 +4,7 @@ import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.log.Witness;
 import java.util.List;
 
 /** The log's data path, between its clients, the sequencer and storage. Wire ids 70 to 109. */
@@ -134,6 +135,8 @@ public sealed interface LogMessage extends Message {
    * @param replayedOffset the sender has replayed the log through this offset, and {@code files}
    *     are still the live ones there
    * @param deletionOffset a file may be deleted if it was obsolete at this offset
+   * @param witness of {@code anchorOffset}, or without an anchor of the last trimmed offset. It
+   *     shows which history the trim belongs to (rule 16), unless it is {@link Witness#NONE}.
    */
   @WireId(86)
   record Trim(
@@ -142,11 +145,12 @@ public sealed interface LogMessage extends Message {
       byte[] anchor,
       LiveFiles files,
       long replayedOffset,
-      long deletionOffset)
+      long deletionOffset,
+      @Since(value = 6, isIgnorable = true) Witness witness)
       implements LogMessage {
     /** Creates a trim of a log without files. */
     public Trim(long trimOffset, long anchorOffset, byte[] anchor) {
-      this(trimOffset, anchorOffset, anchor, LiveFiles.NONE, anchorOffset, 0);
+      this(trimOffset, anchorOffset, anchor, LiveFiles.NONE, anchorOffset, 0, Witness.NONE);
     }
   }
 
@@ -166,11 +170,12 @@ public sealed interface LogMessage extends Message {
       byte[] anchor,
       LiveFiles files,
       long replayedOffset,
-      long deletionOffset)
+      long deletionOffset,
+      @Since(value = 6, isIgnorable = true) Witness witness)
       implements LogMessage {
     /** Creates the reply of a node that does not know the files. */
     public Anchor(long requestId, long trimOffset, long anchorOffset, byte[] anchor) {
-      this(requestId, trimOffset, anchorOffset, anchor, LiveFiles.NONE, 0, 0);
+      this(requestId, trimOffset, anchorOffset, anchor, LiveFiles.NONE, 0, 0, Witness.NONE);
     }
   }
 

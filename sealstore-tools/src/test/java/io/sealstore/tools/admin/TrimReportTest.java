@@ -6,6 +6,7 @@ import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.StoredFile;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.FileMessage.Inventory;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import java.util.List;
@@ -25,7 +26,9 @@ class TrimReportTest {
   })
   void needsTrimCurrentListAndNoEarlierObsoleteFile(
       long nodeTrimOffset, long listOffset, long obsoleteUploadOffset, boolean expected) {
-    var anchor = new Anchor(1, nodeTrimOffset, ANCHOR_OFFSET, new byte[0], LiveFiles.NONE, 0, 0);
+    var anchor =
+        new Anchor(
+            1, nodeTrimOffset, ANCHOR_OFFSET, new byte[0], LiveFiles.NONE, 0, 0, Witness.NONE);
     var obsoleteFile = new StoredFile(obsoleteUploadOffset, 0, 1, new FileHash(0, 0));
     var inventory =
         new Inventory(

@@ -8,6 +8,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.runtime.Environment;
@@ -38,6 +39,9 @@ final class CheckpointLocator implements LogTailer.Listener {
   private long requestId = NO_REQUEST;
   private int replyCount;
 
+  /** That of the highest anchor in the catalog. */
+  private Witness anchorWitness = Witness.NONE;
+
   CheckpointLocator(
       NodeContext context,
       BucketRange buckets,
@@ -55,6 +59,7 @@ final class CheckpointLocator implements LogTailer.Listener {
     this.scanCounter =
         environment.getMetrics().getCounter("restore_log_scans", "Searches without an anchor");
     environment.addMessageHandler(Anchor.class, this::handleAnchor);
+    context.layouts().addListener(this::checkHistory);
   }
 
   void startSearch(long knownTrimOffset) {
@@ -106,8 +111,11 @@ final class CheckpointLocator implements LogTailer.Listener {
   }
 
   private void handleAnchor(Peer unusedSender, Anchor anchor) {
-    if (anchor.requestId() != requestId) {
+    if (anchor.requestId() != requestId || releases.getLayout().provesLoss(anchor.witness())) {
       return;
+    }
+    if (anchor.witness().offset() > anchorWitness.offset()) {
+      anchorWitness = anchor.witness();
     }
     trimOffset = Math.max(trimOffset, anchor.trimOffset());
     if (anchor.anchorOffset() > 0) {
@@ -117,6 +125,15 @@ final class CheckpointLocator implements LogTailer.Listener {
     if (replyCount == storageNodeIds.get().size()
         || (replyCount >= releases.getLayout().getQuorumSize() && canRestore())) {
       finishRequests();
+    }
+  }
+
+  /** A node that has outlived a rollback can answer before the recovery has ended its history. */
+  private void checkHistory(Layout layout) {
+    if (layout.provesLoss(anchorWitness)) {
+      throw new IllegalStateException(
+          "the reader has used the anchor of offset=%d, which the log of epoch=%d lacks"
+              .formatted(anchorWitness.offset(), layout.epoch()));
     }
   }
 

@@ -6,7 +6,9 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
@@ -139,7 +141,8 @@ final class LogTrimmer {
               isAnchorOld ? catalog.encodeAnchor() : sentTrim.anchor(),
               isAnchorOld ? catalog.getLiveFiles() : sentTrim.files(),
               appliedOffset,
-              deletionOffset));
+              deletionOffset,
+              issueWitness(anchorOffset)));
     }
   }
 
@@ -166,6 +169,11 @@ final class LogTrimmer {
     deletionOffset = Math.max(deletionOffset, fileLimit);
   }
 
+  private Witness issueWitness(long offset) {
+    Layout layout = context.layouts().getLayout();
+    return layout.history().issueWitness(layout.logId(), offset);
+  }
+
   private long computeDelayNanos() {
     long shardBytes =
         diskPressure.getBudget().checkpointBytes() / context.getTopology().shardCount();
@@ -180,7 +188,15 @@ final class LogTrimmer {
     if (layout.isBootstrapped()) {
       environment
           .getPeer(layout.sequencer().nodeId())
-          .send(new Trim(trim.trimOffset(), 0, NO_ANCHOR));
+          .send(
+              new Trim(
+                  trim.trimOffset(),
+                  0,
+                  NO_ANCHOR,
+                  LiveFiles.NONE,
+                  0,
+                  0,
+                  issueWitness(trim.trimOffset() - 1)));
     }
     List<String> storageIds = context.getTopology().getNodeIds(Role.STORAGE);
     for (int index = 0; index < storageIds.size(); index++) {

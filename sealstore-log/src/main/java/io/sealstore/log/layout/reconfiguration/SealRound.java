@@ -45,8 +45,9 @@ final class SealRound {
     }
   }
 
+  /** The trim of another history must not become that of the log. Its node exits (rule 16). */
   void handleSealed(Sealed reply) {
-    if (reply.requestId() == requestId) {
+    if (reply.requestId() == requestId && !layout.provesLoss(reply.trimWitness())) {
       replies.putIfAbsent(reply.replica().nodeId(), reply);
     }
   }

@@ -8,6 +8,7 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.storage.file.StorageState.SealRecord;
+import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
@@ -256,11 +257,16 @@ public final class LocalLog {
    * Keeps the highest trim offset and anchor. Nothing is discarded before they are durable. {@code
    * onDurable} is dropped if an earlier call is still storing the anchor.
    */
-  public void trimBelow(long trimOffset, long anchorOffset, byte[] anchor, Runnable onDurable) {
+  public void trimBelow(
+      long trimOffset, long anchorOffset, byte[] anchor, Witness witness, Runnable onDurable) {
+    Witness storedWitness =
+        context.layouts().getLayout().clusterVersion() >= StorageState.WITNESS_VERSION
+            ? witness
+            : Witness.NONE;
     StorageState latest = state.getLatestState();
     if (trimOffset > latest.trimOffset() || anchorOffset > latest.anchorOffset()) {
       state.updateState(
-          old -> old.withTrim(trimOffset, anchorOffset, anchor),
+          old -> old.withTrim(trimOffset, anchorOffset, anchor, storedWitness),
           () -> {
             applyTrim();
             onDurable.run();

@@ -1,6 +1,8 @@
 package io.sealstore.log.storage.file;
 
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Witness;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
  * @param sealRecords of {@code sealedEpoch} and the epoch before it; older ones prove nothing that
  *     an undecided recovery needs
  * @param releasedEnd the lowest position that was not known to be released at a seal or a start
+ * @param trimWitness that of {@code anchorOffset}, or {@link Witness#NONE}
  */
 public record StorageState(
     long sealedEpoch,
@@ -22,7 +25,11 @@ public record StorageState(
     long trimOffset,
     long anchorOffset,
     byte[] anchor,
-    FileList files) {
+    FileList files,
+    @Since(StorageState.WITNESS_VERSION) Witness trimWitness) {
+  /** The first cluster version in which a state has a {@code trimWitness}. */
+  static final int WITNESS_VERSION = 6;
+
   static final StorageState EMPTY =
       new StorageState(
           -1,
@@ -31,7 +38,8 @@ public record StorageState(
           Layout.FIRST_OFFSET,
           0,
           new byte[0],
-          new FileList(List.of(), List.of()));
+          new FileList(List.of(), List.of()),
+          Witness.NONE);
 
   /** {@code incarnation} sealed {@code epoch}: its start record of the next epoch (rule 4). */
   public record SealRecord(long epoch, long incarnation) {}
@@ -76,7 +84,14 @@ public record StorageState(
     StorageState upgradeState() {
       var fileList = new FileList(files, List.of());
       return new StorageState(
-          sealedEpoch, sealRecords, Position.NONE, trimOffset, anchorOffset, anchor, fileList);
+          sealedEpoch,
+          sealRecords,
+          Position.NONE,
+          trimOffset,
+          anchorOffset,
+          anchor,
+          fileList,
+          Witness.NONE);
     }
   }
 
@@ -97,7 +112,7 @@ public record StorageState(
     records.removeIf(record -> record.epoch() < seal.epoch() - 1);
     records.add(seal);
     return new StorageState(
-        seal.epoch(), records, releasedEnd, trimOffset, anchorOffset, anchor, files);
+        seal.epoch(), records, releasedEnd, trimOffset, anchorOffset, anchor, files, trimWitness);
   }
 
   /** Drops the start records of {@code highestEpoch} and all earlier epochs. */
@@ -105,7 +120,7 @@ public record StorageState(
     List<SealRecord> records =
         sealRecords.stream().filter(record -> record.epoch() >= highestEpoch).toList();
     return new StorageState(
-        sealedEpoch, records, releasedEnd, trimOffset, anchorOffset, anchor, files);
+        sealedEpoch, records, releasedEnd, trimOffset, anchorOffset, anchor, files, trimWitness);
   }
 
   /** Keeps the higher position. Returns this state if that does not rise. */
@@ -113,11 +128,19 @@ public record StorageState(
     return releasedEnd.selectHigher(position).equals(releasedEnd)
         ? this
         : new StorageState(
-            sealedEpoch, sealRecords, position, trimOffset, anchorOffset, anchor, files);
+            sealedEpoch,
+            sealRecords,
+            position,
+            trimOffset,
+            anchorOffset,
+            anchor,
+            files,
+            trimWitness);
   }
 
   /** Keeps the highest trim offset and the highest anchor. Returns this state if neither rises. */
-  StorageState withTrim(long newTrimOffset, long newAnchorOffset, byte[] newAnchor) {
+  StorageState withTrim(
+      long newTrimOffset, long newAnchorOffset, byte[] newAnchor, Witness witness) {
     if (newTrimOffset <= trimOffset && newAnchorOffset <= anchorOffset) {
       return this;
     }
@@ -128,7 +151,8 @@ public record StorageState(
         Math.max(trimOffset, newTrimOffset),
         Math.max(anchorOffset, newAnchorOffset),
         newAnchorOffset > anchorOffset ? newAnchor : anchor,
-        files);
+        files,
+        newAnchorOffset > anchorOffset ? witness : trimWitness);
   }
 
   StorageState withoutOffsets() {
@@ -139,11 +163,19 @@ public record StorageState(
         EMPTY.trimOffset,
         EMPTY.anchorOffset,
         EMPTY.anchor,
-        files);
+        files,
+        EMPTY.trimWitness);
   }
 
   StorageState withFiles(FileList newFiles) {
     return new StorageState(
-        sealedEpoch, sealRecords, releasedEnd, trimOffset, anchorOffset, anchor, newFiles);
+        sealedEpoch,
+        sealRecords,
+        releasedEnd,
+        trimOffset,
+        anchorOffset,
+        anchor,
+        newFiles,
+        trimWitness);
   }
 }

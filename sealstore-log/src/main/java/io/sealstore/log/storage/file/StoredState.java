@@ -5,6 +5,7 @@ import io.sealstore.log.disk.Envelope;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.Witness;
 
 /**
  * The contents of the state file.
@@ -49,7 +50,11 @@ public record StoredState(StorageState state, boolean hasSyncedProgress, long lo
                     StorageState.Version1.class,
                     old -> new StoredState(old.upgradeState(), false, LogIds.NONE))
                 .withEarlierVersion(
-                    2, StorageState.class, old -> new StoredState(old, false, LogIds.NONE)))
+                    2, StorageState.class, old -> new StoredState(old, false, LogIds.NONE))
+                .withClusterVersion(
+                    StorageState.WITNESS_VERSION,
+                    StoredState.class,
+                    stored -> !stored.state().trimWitness().equals(Witness.NONE)))
         .withSecondCopy();
   }
 }
