@@ -8,6 +8,8 @@
 
 **Fix.** `StripeSpace` omits up to F replicas of a stripe that are clearly smaller than the quorum's, and too small to plan for ([decision](../../decisions/order-of-holders.md)).
 
-**Test.** `TrimLeaseScenarioTest.refusesNoCommitWhileOneReplicaIsFull`.
+Checkpoint files avoided that replica's whole stripe for the same reason, and now go by the space of F+1 members.
+
+**Tests.** `TrimLeaseScenarioTest.refusesNoCommitWhileOneReplicaIsFull` and `FullDiskScenarioTest.placesFilesOnStripeWithOneFullReplica`.
 
 **Cost.** Such a replica fills and counts as failed, where refusals could sometimes have kept it.

@@ -14,7 +14,9 @@
 
 Checking only the released end needs no new format, and passes the tester's script. It was rejected, because the spare's trim is accepted as soon as the new history has grown past it. The model has each half as a mutant.
 
+The same comparison of epochs let an original member's disk return into a new history that had reused its epoch number and grown past its end. So each node also stores a witness of the first release of each epoch.
+
 **Tests.** `ForeignTrimScenarioTest`, and `spec/foreign_trim_model.pml`.
 
-**Cost.** `storage.state` has format 6 from the first checkpoint after `upgrade finalize`. An anchor from before that has no witness, and gets only the check of the released end.
+**Cost.** `storage.state` has format 6 after `upgrade finalize`, and one more write per epoch. A disk that has not run since has no witness, and its anchor gets only the check of the released end.
 A storage node may need one more round trip to the sequencer before a trim, and after its start it offers its anchor only once it has a layout.

@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.Role;
@@ -101,6 +102,26 @@ class ForeignTrimScenarioTest {
     cluster.runFor(Duration.ofSeconds(2));
 
     assertLogIsComplete();
+  }
+
+  @Test
+  void refusesOriginalDiskWhoseEpochNumberWasReused() {
+    spare.kill();
+    cluster.advanceEpoch();
+    cluster.putRecords("lost", 3);
+    cluster.runFor(Duration.ofSeconds(1));
+    SimulatedNode replica =
+        cluster.getNode(cluster.getLayout().stripes().getFirst().getNodeIds().getFirst());
+    SimulatedDirectory originalDirectory = replica.getDirectory();
+    copies.forEach(SimulatedNode::replaceDirectory);
+    restartNodes(copies.keySet());
+    cluster.putRecords("later", 20);
+
+    replica.replaceDirectory(originalDirectory);
+    replica.start();
+
+    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(5)))
+        .hasStackTraceContaining("acknowledged commits are lost");
   }
 
   private void assertLogIsComplete() {

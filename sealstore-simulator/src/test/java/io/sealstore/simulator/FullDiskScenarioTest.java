@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskScenarioTest {
   /** Between the space below which only checkpoints are stored and the space that they need. */
@@ -273,6 +274,48 @@ class FullDiskScenarioTest {
       cluster.runFor(Duration.ofSeconds(1));
       client.commitRecord(0, RECORD_BYTES);
       waitingCommits.forEach(cluster::waitForResult);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 1.02})
+  void resumesAfterCapacityIsSetNearSizeOfLog(double capacityShare) {
+    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 30);
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, spec)) {
+      var client = new ScenarioClient(cluster);
+      for (int index = 0; index < 400; index++) {
+        client.commitRecord(index % 10, /* sizeBytes= */ 4000);
+      }
+      long capacityBytes =
+          (long) (capacityShare * cluster.getNode("storage-0").getMetric("storage_log_bytes"));
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      ClusterSpec smallerSpec = spec.withSettings(spec.settings().withLogCapacity(capacityBytes));
+      cluster.getNodes().forEach(node -> node.reloadSpec(smallerSpec));
+
+      cluster.startNodes();
+      cluster.runFor(Duration.ofSeconds(20));
+
+      client.commitRecord(/* index= */ 0, /* sizeBytes= */ 4000);
+      assertThat(cluster.getNode("storage-0").getMetric("storage_free_bytes"))
+          .isBetween(capacityBytes / 2, capacityBytes);
+    }
+  }
+
+  @Test
+  void placesFilesOnStripeWithOneFullReplica() {
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            /* seed= */ 1, withCheckpointInterval(ClusterSpec.of(1, 2, 1, 0), 1 << 30))) {
+      var client = new ScenarioClient(cluster);
+      cluster.getReplicas(1).getFirst().getDirectory().fillFileSystem(/* freeBytes= */ 0);
+      for (int index = 0; index < 200; index++) {
+        client.commitRecord(index, /* sizeBytes= */ 4000);
+      }
+
+      cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertThat(cluster.getFileOracle().getLiveFiles()).anyMatch(file -> file.stripeIndex() == 1);
     }
   }
 }

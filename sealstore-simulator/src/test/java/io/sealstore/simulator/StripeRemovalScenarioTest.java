@@ -4,6 +4,7 @@ import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.log.disk.Directory;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.codec.VersionRange;
@@ -18,6 +19,7 @@ import io.sealstore.simulator.fault.FaultInjector;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.workload.Workload;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -154,6 +156,46 @@ class StripeRemovalScenarioTest {
 
     workload.finishWorkload();
     new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  @Test
+  void keepsStripesWhileSizeOfShardIsUnknown() {
+    startWithRecords();
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    setStripeCount(1);
+
+    assertRemovalWaitsFor("a reader of every shard");
+    cluster.startNodes();
+    cluster.pollUntil("the stripes are removed", () -> cluster.getLayout().stripes().size() == 1);
+  }
+
+  @Test
+  void reportsLostFileOfRemovedStripe() throws IOException {
+    startWithRecords();
+    setStripeCount(1);
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    for (StoredFile file : cluster.getFileOracle().getLiveFiles()) {
+      if (file.stripeIndex() > 0) {
+        for (SimulatedNode node : cluster.getNodes(Role.STORAGE)) {
+          node.getDirectory().deleteFile(Directory.formatStoredFileName(file));
+        }
+      }
+    }
+
+    cluster.startNodes();
+
+    cluster.pollUntil(
+        "the status names the file",
+        () ->
+            cluster
+                .fetchStatus()
+                .orElseThrow()
+                .problems()
+                .toString()
+                .contains("returns the checkpoint files"));
   }
 
   private void startWithRecords() {

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -174,14 +175,7 @@ public final class Publication {
 
   private void placeFiles() {
     long[] availableBytes =
-        getLayout().stripes().stream()
-            .mapToLong(stripe ->
-                stripe.members().stream()
-                    .mapToLong(
-                        member -> availableBytesByMember.getOrDefault(member, Long.MAX_VALUE))
-                    .min()
-                    .orElseThrow())
-            .toArray();
+        getLayout().stripes().stream().mapToLong(this::computeQuorumBytes).toArray();
     List<StoredFile> placedFiles = new ArrayList<>();
     for (UploadSource source : sources) {
       int stripeIndex =
@@ -195,6 +189,16 @@ public final class Publication {
       holdersByFile.put(file, new HashSet<>());
     }
     files = List.copyOf(placedFiles);
+  }
+
+  /** Returns the space that f+1 of the members which have replied have, so f may be full. */
+  private long computeQuorumBytes(Group stripe) {
+    return stripe.members().stream()
+        .map(availableBytesByMember::get)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.reverseOrder())
+        .limit(getLayout().getQuorumSize())
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   private void sendRequests() {

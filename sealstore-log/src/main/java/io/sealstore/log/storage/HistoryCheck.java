@@ -1,12 +1,15 @@
 package io.sealstore.log.storage;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.Position;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogHistory.Timeline;
 import io.sealstore.protocol.log.Witness;
+import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.runtime.Environment;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -25,17 +28,31 @@ final class HistoryCheck {
     Consumer<Layout> check =
         layout -> {
           checkLayout(layout, releasedEnd);
-          checkTrim(layout, log.getDurableState().trimWitness());
+          checkWitness(layout, log.getDurableState().witness());
         };
     check.accept(context.layouts().getLayout());
     context.layouts().addListener(check);
   }
 
+  /** One witness per epoch suffices, because the released end covers the rest of that epoch. */
+  static void storeWitnesses(Environment environment, LocalLog log, ReleaseTracker releases) {
+    environment.addMessageHandler(
+        Release.class,
+        (_, _) -> {
+          Layout layout = releases.getLayout();
+          if (releases.getEndOffset() > layout.startOffset()) {
+            log.storeFirstWitness(
+                layout.startOffset(),
+                () -> layout.history().issueWitness(layout.logId(), layout.startOffset()));
+          }
+        });
+  }
+
   /** Unlike an epoch number, a witness does not repeat after a rollback. */
-  private static void checkTrim(Layout layout, Witness witness) {
+  private static void checkWitness(Layout layout, Witness witness) {
     if (layout.provesLoss(witness)) {
       throw new IncompatibleDiskException(
-          "acknowledged commits are lost: this disk has a checkpoint at offset=%s, which the log of epoch=%s lacks. %s"
+          "acknowledged commits are lost: this disk has seen the release of offset=%s, which the log of epoch=%s lacks. %s"
               .formatted(witness.offset(), layout.epoch(), CAUSE_AND_REMEDY));
     }
   }

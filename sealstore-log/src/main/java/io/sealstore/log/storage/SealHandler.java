@@ -99,7 +99,7 @@ final class SealHandler {
     long knownEpoch =
         Math.max(
             state.sealedEpoch(),
-            Math.max(state.trimWitness().timeline().firstEpoch(), hasKnownLog ? 1 : 0));
+            Math.max(state.witness().timeline().firstEpoch(), hasKnownLog ? 1 : 0));
     return new Sealed(
         seal.requestId(),
         environment.getSelf(),
@@ -110,7 +110,7 @@ final class SealHandler {
         index.collectEntryRuns(epoch, Math.max(1, releases.getLayout().stripes().size())),
         index.collectMarkerOffsets(epoch),
         lostEntryBound.getOffsetIn(epoch),
-        state.trimWitness());
+        state.witness());
   }
 
   private void handleCopy(Peer sender, CopyEntry copy) {

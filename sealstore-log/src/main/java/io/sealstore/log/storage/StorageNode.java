@@ -60,6 +60,7 @@ public final class StorageNode {
                 }
               });
           var releases = new ReleaseTracker(context, /* isContinuous= */ false);
+          HistoryCheck.storeWitnesses(context.environment(), log, releases);
           var cache = new EntryCache(settings.cacheBytes());
           var writes = new WriteHandler(context, settings, log, cache, publisher, isDecodable);
           new SealHandler(context.environment(), settings, log, releases);

@@ -126,8 +126,8 @@ final class TrimHandler {
     StorageState state = log.getDurableState();
     Layout layout = releases.getLayout();
     // A reader would restore from the anchor before it could compare the witness with a layout.
-    if (!state.trimWitness().equals(Witness.NONE)
-        && (!layout.isBootstrapped() || layout.history().lacksOffset(state.trimWitness()))) {
+    if (!state.witness().equals(Witness.NONE)
+        && (!layout.isBootstrapped() || layout.history().lacksOffset(state.witness()))) {
       return;
     }
     boolean hasList = list.getAnchorOffset() == state.anchorOffset();
@@ -140,7 +140,7 @@ final class TrimHandler {
             hasList ? list.getLiveFiles() : LiveFiles.NONE,
             hasList ? list.getReplayedOffset() : 0,
             list.getDeletionOffset(),
-            state.trimWitness()));
+            state.witness()));
   }
 
   private void pollAnotherNode() {

@@ -284,6 +284,28 @@ class ProgressTest {
     assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
   }
 
+  @Test
+  void keepsLastGroupWhoseRewriteIsTorn() throws IOException {
+    Node member = writeLastGroupAndDamageItsSummary();
+    var logFile = member.disk.openFile(member.disk.listLogFiles().getFirst());
+    long writtenBytes = logFile.writtenBytes;
+    fixture.expectsFailure = true;
+    for (int syncCount = 0; logFile.writtenBytes == writtenBytes; syncCount++) {
+      member.disk.syncsUntilFailure = syncCount;
+      assertThat(member.restart().failure).isNotNull();
+    }
+    member.disk.syncsUntilFailure = Long.MAX_VALUE;
+    logFile.write(ByteBuffer.allocate(Directory.BLOCK_BYTES), LAST_GROUP_POSITION);
+
+    Node restarted = member.restart();
+
+    Sealed sealed = restarted.sealEpoch(1);
+    assertThat(sealed.hasStartRecord(member.getSelf())).isTrue();
+    assertThat(restarted.readEntries(1, 3, 4))
+        .containsExactly(createEntry(1, 3), createEntry(1, 4));
+    assertThat(member.disk.listFiles()).noneMatch(name -> name.contains(".tail"));
+  }
+
   private Node writeLastGroupAndDamageItsSummary() {
     Node member = writeLastGroup();
     member.disk.openFile(NAMES.getFirst()).truncate(40);

@@ -34,7 +34,7 @@ public sealed interface LayoutMessage extends Message {
    * @param releasedOffset a lower bound of the sequencer's watermark
    * @param entryRuns triples {@code (firstOffset, stride, count)} that list the stored entries
    * @param lostOffset the disk has damaged entries at unknown offsets up to this one, or 0
-   * @param trimWitness that of the stored {@link LogMessage.Trim}
+   * @param witness identifies the history of the disk's entries and trim (rule 16)
    */
   @WireId(122)
   record Sealed(
@@ -47,7 +47,7 @@ public sealed interface LayoutMessage extends Message {
       long[] entryRuns,
       long[] markerOffsets,
       long lostOffset,
-      @Since(value = 6, isIgnorable = true) Witness trimWitness)
+      @Since(value = 6, isIgnorable = true) Witness witness)
       implements LayoutMessage {
     /** Creates the reply of a node whose trim has no witness. */
     public Sealed(

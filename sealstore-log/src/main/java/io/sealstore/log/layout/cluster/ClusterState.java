@@ -18,7 +18,7 @@ import java.util.function.ToLongFunction;
  * All that a plan depends on, at one moment.
  *
  * @param stripeCount that of the cluster file
- * @param checkpointBytes the expected size of a checkpoint of all shards
+ * @param checkpointBytes the expected size of a checkpoint of all shards, or -1 if it is unknown
  * @param eligibleNodes for each role, the nodes that a layout may name, in the order of preference
  * @param nodesById every node that the layout names or the next one may
  * @param isEpochStalled whether f+1 layout servers want to try another sequencer

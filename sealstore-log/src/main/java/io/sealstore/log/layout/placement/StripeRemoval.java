@@ -47,7 +47,10 @@ public final class StripeRemoval {
         || !Membership.of(layout).getReplicas().stream().allMatch(this::isRepaired)) {
       return Optional.of("Wait until every member is up and repaired.");
     }
-    return findLackOfSpace();
+    return state.checkpointBytes() < 0
+        ? Optional.of(
+            "Wait until a reader of every shard serves, and reports the size of its data.")
+        : findLackOfSpace();
   }
 
   private Optional<String> findLackOfSpace() {

@@ -45,9 +45,11 @@ final class SealRound {
     }
   }
 
-  /** The trim of another history must not become that of the log. Its node exits (rule 16). */
+  /**
+   * The entries and the trim of another history must not enter the log. Their node exits (rule 16).
+   */
   void handleSealed(Sealed reply) {
-    if (reply.requestId() == requestId && !layout.provesLoss(reply.trimWitness())) {
+    if (reply.requestId() == requestId && !layout.provesLoss(reply.witness())) {
       replies.putIfAbsent(reply.replica().nodeId(), reply);
     }
   }

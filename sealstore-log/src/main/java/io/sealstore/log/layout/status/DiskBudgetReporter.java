@@ -58,8 +58,9 @@ public final class DiskBudgetReporter {
     environment.scheduleRepeatedly(DetectionTiming.STALL_TIMEOUT_NANOS, this::updateBudget);
   }
 
+  /** Returns the size of a checkpoint of all shards, or -1 while that of one is unknown. */
   public long getCheckpointBytes() {
-    return budget.checkpointBytes();
+    return hasCurrentSizes ? budget.checkpointBytes() : -1;
   }
 
   private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {

@@ -103,7 +103,9 @@ final class RedundancyReporter {
         cluster.getTopology().getNodeIds(Role.READER).stream()
             .filter(monitor::isUp)
             .flatMap(nodeId -> monitor.getHealth(nodeId).reader().missingFiles().stream())
-            .filter(file -> file.stripeIndex() == stripeIndex)
+            .filter(file ->
+                Layout.getStripeIndex(file.stripeIndex(), cluster.getLayout().stripes().size())
+                    == stripeIndex)
             .map(Directory::formatStoredFileName)
             .distinct()
             .toList();

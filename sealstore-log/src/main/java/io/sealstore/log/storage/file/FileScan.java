@@ -2,6 +2,8 @@ package io.sealstore.log.storage.file;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.ReserveFiles;
 import io.sealstore.protocol.log.Entries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -51,12 +53,17 @@ final class FileScan {
   }
 
   /** {@code storedSummary} is the newest summary of its log file that another file holds. */
-  static FileScan scanFile(BlockReader reader, FileSummary storedSummary, TailPolicy tailPolicy)
+  static FileScan scanFile(
+      BlockReader reader, DiskOwner owner, FileSummary storedSummary, TailPolicy tailPolicy)
       throws IOException {
     LogFile file = storedSummary.file();
     var scan = new FileScan(file);
     ByteBuffer contents = readDevice(reader, file);
     scan.hasReadError = reader.getErrorsByFileName().containsKey(file.getName());
+    // A partial write to an unreadable block would fail at every start.
+    if (tailPolicy == TailPolicy.REWRITE && !scan.hasReadError) {
+      TailCopy.restoreTail(reader.getDirectory(), owner, file, contents);
+    }
     List<StoredRecord> records = scan.parseRecords(contents, file.salt());
     long tailPosition =
         scan.summaries.stream()
@@ -74,9 +81,17 @@ final class FileScan {
             && scan.lastGroupRecordCount == records.stream().filter(isInTail).count();
     switch (tailPolicy) {
       case IGNORE -> records.removeIf(isInTail);
-      case REWRITE ->
-          rewriteRecords(
-              reader.getDirectory(), file, contents, records.stream().filter(isInTail).toList());
+      case REWRITE -> {
+        List<Long> extents = new ArrayList<>();
+        if (scan.lastGroupPosition >= Math.max(tailPosition, LogFile.HEADER_BYTES)) {
+          extents.add(
+              Extents.pack(
+                  scan.lastGroupPosition,
+                  RecordFormat.getEntrySize(contents, scan.lastGroupPosition)));
+        }
+        records.stream().filter(isInTail).map(StoredRecord::extent).forEach(extents::add);
+        rewriteRecords(reader.getDirectory(), owner, file, contents, extents);
+      }
       case KEEP -> {}
     }
     for (StoredRecord record : records) {
@@ -120,16 +135,35 @@ final class FileScan {
   private record StoredRecord(long epoch, long offset, long extent) {}
 
   private static void rewriteRecords(
-      Directory directory, LogFile file, ByteBuffer contents, List<StoredRecord> records)
+      Directory directory, DiskOwner owner, LogFile file, ByteBuffer contents, List<Long> extents)
       throws IOException {
-    try (DiskFile handle = directory.openFile(file.getName())) {
-      for (StoredRecord record : records) {
-        int position = Math.toIntExact(Extents.getPosition(record.extent()));
-        int size = RecordFormat.HEADER_BYTES + Extents.getEntrySize(record.extent());
-        handle.write(contents.slice(position, size), position);
-      }
-      handle.sync();
+    if (extents.isEmpty()) {
+      return;
     }
+    int startPosition = extents.stream().mapToInt(FileScan::getStartPosition).min().orElseThrow();
+    int endPosition = extents.stream().mapToInt(FileScan::getEndPosition).max().orElseThrow();
+    byte[] bytes = new byte[endPosition - startPosition];
+    contents.get(startPosition, bytes);
+    new TailCopy(startPosition, bytes).writeIfSpaceAllows(directory, owner, file);
+    ReserveFiles.runWrite(
+        directory,
+        () -> {
+          try (DiskFile handle = directory.openFile(file.getName())) {
+            for (long extent : extents) {
+              int position = getStartPosition(extent);
+              handle.write(contents.slice(position, getEndPosition(extent) - position), position);
+            }
+            handle.sync();
+          }
+        });
+  }
+
+  private static int getStartPosition(long extent) {
+    return Math.toIntExact(Extents.getPosition(extent));
+  }
+
+  private static int getEndPosition(long extent) {
+    return getStartPosition(extent) + RecordFormat.HEADER_BYTES + Extents.getEntrySize(extent);
   }
 
   /** Bypasses the page cache, which hides damage. */

@@ -259,20 +259,29 @@ public final class LocalLog {
    */
   public void trimBelow(
       long trimOffset, long anchorOffset, byte[] anchor, Witness witness, Runnable onDurable) {
-    Witness storedWitness =
-        context.layouts().getLayout().clusterVersion() >= StorageState.WITNESS_VERSION
-            ? witness
-            : Witness.NONE;
+
     StorageState latest = state.getLatestState();
     if (trimOffset > latest.trimOffset() || anchorOffset > latest.anchorOffset()) {
       state.updateState(
-          old -> old.withTrim(trimOffset, anchorOffset, anchor, storedWitness),
+          old ->
+              old.withTrim(trimOffset, anchorOffset, anchor)
+                  .withWitness(mayStoreWitness() ? witness : Witness.NONE),
           () -> {
             applyTrim();
             onDurable.run();
           });
     } else if (anchorOffset <= state.getDurableState().anchorOffset()) {
       onDurable.run();
+    }
+  }
+
+  /** Stores {@code witness}, unless the disk is full or has one of its epoch. */
+  public void storeFirstWitness(long epochStartOffset, Supplier<Witness> witness) {
+    if (mayStoreWitness()
+        && !space.isDiskFull()
+        && state.getLatestState().witness().offset() < epochStartOffset) {
+      Witness issued = witness.get();
+      state.updateState(old -> old.withWitness(issued), () -> {});
     }
   }
 
@@ -314,6 +323,10 @@ public final class LocalLog {
     if (!space.isDiskFull()) {
       state.updateState(old -> old.withFiles(old.files()), () -> {});
     }
+  }
+
+  private boolean mayStoreWitness() {
+    return context.layouts().getLayout().clusterVersion() >= StorageState.WITNESS_VERSION;
   }
 
   private List<String> listRequiredNames() {

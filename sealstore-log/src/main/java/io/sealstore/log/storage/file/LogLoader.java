@@ -107,7 +107,7 @@ final class LogLoader {
     if (!acceptsReadErrors.get()) {
       checkReadErrors(_ -> acceptsReadErrors.set(true));
     }
-    // Nothing is changed before this point, so the disk of another node is refused intact.
+    // No record is changed before this point, so the disk of another node is refused intact.
 
     // Without the start record of an epoch whose records it lost, this disk counts as an old one.
     // More than f such disks then make a recovery refuse instead of deciding no-ops (rule 4).
@@ -124,6 +124,11 @@ final class LogLoader {
     // These two would destroy the evidence of a loss, so they follow the state.
     new ProgressFile(owner).reset(directory);
     rewriteIndexFiles();
+    for (String name : directory.listFiles()) {
+      if (TailCopy.isCopyName(name)) {
+        directory.deleteFile(name);
+      }
+    }
     for (LogFile file : headerlessFiles) {
       directory.deleteFile(file.getName());
       directory.deleteFile(file.getIndexName());
@@ -229,7 +234,7 @@ final class LogLoader {
   }
 
   private void scanFile(FileSummary summary, TailPolicy tailPolicy) throws IOException {
-    FileScan scan = FileScan.scanFile(reader, summary, tailPolicy);
+    FileScan scan = FileScan.scanFile(reader, owner, summary, tailPolicy);
     scans.add(scan);
     scan.getIndex().copyTo(index);
     files.add(scan.createSummary());

@@ -2,6 +2,7 @@ package io.sealstore.log.storage.file;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.storage.file.FileScan.TailPolicy;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Timing;
@@ -89,7 +90,11 @@ final class ReadRetry {
       disk.submit(
           Disk.Queue.BACKGROUND,
           directory ->
-              FileScan.scanFile(new BlockReader(directory), damage.summary(), TailPolicy.IGNORE),
+              FileScan.scanFile(
+                  new BlockReader(directory),
+                  DiskOwner.of(context),
+                  damage.summary(),
+                  TailPolicy.IGNORE),
           scan -> {
             scan.getIndex().copyTo(index);
             damagedFiles.remove(damage);

@@ -49,6 +49,14 @@ final class SpaceMonitor {
   /** Until then, the node leaves its surplus to the other nodes of its file system. */
   private long contentionEndNanos = Long.MIN_VALUE;
 
+  /**
+   * The space beyond the configured size that a checkpoint may use, because the log predates it.
+   */
+  private long excessBytes;
+
+  /** The size of the log and the stored files at the start, or 0 once the disk has had space. */
+  private long inheritedBytes;
+
   private long reserveFileBytes;
   private long backlogBytes;
   private boolean isLoggedAsFull;
@@ -78,6 +86,7 @@ final class SpaceMonitor {
 
   /** Starts to size the pool, and runs {@code onFirstResult} once the free space is known. */
   void start(Runnable onFirstResult) {
+    inheritedBytes = getUsedBytes() + files.getUsedBytes();
     reserve.start(() -> resizeRepeatedly(onFirstResult));
   }
 
@@ -190,7 +199,9 @@ final class SpaceMonitor {
             + space.poolBytes()
             + space.unallocatedBytes();
     if (settings.hasCapacity()) {
+      long availableBytes = totalBytes;
       totalBytes = Math.min(totalBytes, settings.capacityBytes());
+      excessBytes = computeExcessBytes(availableBytes);
     }
     reserveFileBytes = space.reserveBytes();
 
@@ -207,6 +218,7 @@ final class SpaceMonitor {
     // The margin keeps the health from changing with every step.
     if (getUsedBytes() + settings.minFreeBytes() / 2 <= capacityBytes) {
       context.health().isDiskFull = false;
+      inheritedBytes = 0;
     }
     checkFullness();
     double reservedBytes =
@@ -223,6 +235,15 @@ final class SpaceMonitor {
     if (getFreeBytes() >= settings.minFreeBytes()) {
       reserve.saveIfChanged();
     }
+  }
+
+  /** Only a checkpoint can shrink a log that was written with a higher or no configured size. */
+  private long computeExcessBytes(long availableBytes) {
+    long neededBytes =
+        inheritedBytes + 2 * settings.minFreeBytes() + computeReserveBytes(DELETE_RESERVE_FACTOR);
+    return inheritedBytes > 0 && fitsFullCheckpoint()
+        ? Math.max(0, Math.min(availableBytes, neededBytes) - totalBytes)
+        : 0;
   }
 
   /** A full disk has space again after each trim or deleted file, and that is not logged. */
@@ -281,6 +302,6 @@ final class SpaceMonitor {
   }
 
   private long getFreeBytes() {
-    return totalBytes - files.getUsedBytes() - getUsedBytes();
+    return totalBytes + excessBytes - files.getUsedBytes() - getUsedBytes();
   }
 }

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * @param sealRecords of {@code sealedEpoch} and the epoch before it; older ones prove nothing that
  *     an undecided recovery needs
  * @param releasedEnd the lowest position that was not known to be released at a seal or a start
- * @param trimWitness that of {@code anchorOffset}, or {@link Witness#NONE}
+ * @param witness of the anchor or of a later released offset, or {@link Witness#NONE}. It
+ *     identifies the disk's history after a rollback of other disks (rule 16).
  */
 public record StorageState(
     long sealedEpoch,
@@ -26,8 +27,8 @@ public record StorageState(
     long anchorOffset,
     byte[] anchor,
     FileList files,
-    @Since(StorageState.WITNESS_VERSION) Witness trimWitness) {
-  /** The first cluster version in which a state has a {@code trimWitness}. */
+    @Since(value = StorageState.WITNESS_VERSION, isIgnorable = true) Witness witness) {
+  /** The first cluster version in which a state has a {@code witness}. */
   static final int WITNESS_VERSION = 6;
 
   static final StorageState EMPTY =
@@ -112,7 +113,7 @@ public record StorageState(
     records.removeIf(record -> record.epoch() < seal.epoch() - 1);
     records.add(seal);
     return new StorageState(
-        seal.epoch(), records, releasedEnd, trimOffset, anchorOffset, anchor, files, trimWitness);
+        seal.epoch(), records, releasedEnd, trimOffset, anchorOffset, anchor, files, witness);
   }
 
   /** Drops the start records of {@code highestEpoch} and all earlier epochs. */
@@ -120,7 +121,7 @@ public record StorageState(
     List<SealRecord> records =
         sealRecords.stream().filter(record -> record.epoch() >= highestEpoch).toList();
     return new StorageState(
-        sealedEpoch, records, releasedEnd, trimOffset, anchorOffset, anchor, files, trimWitness);
+        sealedEpoch, records, releasedEnd, trimOffset, anchorOffset, anchor, files, witness);
   }
 
   /** Keeps the higher position. Returns this state if that does not rise. */
@@ -128,19 +129,11 @@ public record StorageState(
     return releasedEnd.selectHigher(position).equals(releasedEnd)
         ? this
         : new StorageState(
-            sealedEpoch,
-            sealRecords,
-            position,
-            trimOffset,
-            anchorOffset,
-            anchor,
-            files,
-            trimWitness);
+            sealedEpoch, sealRecords, position, trimOffset, anchorOffset, anchor, files, witness);
   }
 
   /** Keeps the highest trim offset and the highest anchor. Returns this state if neither rises. */
-  StorageState withTrim(
-      long newTrimOffset, long newAnchorOffset, byte[] newAnchor, Witness witness) {
+  StorageState withTrim(long newTrimOffset, long newAnchorOffset, byte[] newAnchor) {
     if (newTrimOffset <= trimOffset && newAnchorOffset <= anchorOffset) {
       return this;
     }
@@ -152,7 +145,22 @@ public record StorageState(
         Math.max(anchorOffset, newAnchorOffset),
         newAnchorOffset > anchorOffset ? newAnchor : anchor,
         files,
-        newAnchorOffset > anchorOffset ? witness : trimWitness);
+        witness);
+  }
+
+  /** Keeps the witness of the higher offset. Returns this state if that does not rise. */
+  StorageState withWitness(Witness newWitness) {
+    return newWitness.offset() <= witness.offset()
+        ? this
+        : new StorageState(
+            sealedEpoch,
+            sealRecords,
+            releasedEnd,
+            trimOffset,
+            anchorOffset,
+            anchor,
+            files,
+            newWitness);
   }
 
   StorageState withoutOffsets() {
@@ -164,18 +172,11 @@ public record StorageState(
         EMPTY.anchorOffset,
         EMPTY.anchor,
         files,
-        EMPTY.trimWitness);
+        EMPTY.witness);
   }
 
   StorageState withFiles(FileList newFiles) {
     return new StorageState(
-        sealedEpoch,
-        sealRecords,
-        releasedEnd,
-        trimOffset,
-        anchorOffset,
-        anchor,
-        newFiles,
-        trimWitness);
+        sealedEpoch, sealRecords, releasedEnd, trimOffset, anchorOffset, anchor, newFiles, witness);
   }
 }

@@ -54,7 +54,7 @@ public record StoredState(StorageState state, boolean hasSyncedProgress, long lo
                 .withClusterVersion(
                     StorageState.WITNESS_VERSION,
                     StoredState.class,
-                    stored -> !stored.state().trimWitness().equals(Witness.NONE)))
+                    stored -> !stored.state().witness().equals(Witness.NONE)))
         .withSecondCopy();
   }
 }
