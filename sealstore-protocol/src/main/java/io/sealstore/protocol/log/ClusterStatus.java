@@ -2,6 +2,7 @@ package io.sealstore.protocol.log;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -120,9 +121,22 @@ public record ClusterStatus(
       boolean isReachable,
       long silenceMillis,
       long epoch,
-      Health health) {
+      Health health,
+      @Since(value = 6, isIgnorable = true) boolean hasStorageRole) {
+    /** Creates the status of a node whose roles are unknown. */
+    public NodeStatus(
+        Member member,
+        boolean isUp,
+        boolean isReachable,
+        long silenceMillis,
+        long epoch,
+        Health health) {
+      this(member, isUp, isReachable, silenceMillis, epoch, health, /* hasStorageRole= */ false);
+    }
+
     public NodeStatus withHealth(Health newHealth) {
-      return new NodeStatus(member, isUp, isReachable, silenceMillis, epoch, newHealth);
+      return new NodeStatus(
+          member, isUp, isReachable, silenceMillis, epoch, newHealth, hasStorageRole);
     }
   }
 

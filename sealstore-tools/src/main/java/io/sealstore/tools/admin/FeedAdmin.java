@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Creates, lists and deletes named feeds. */
@@ -35,6 +36,11 @@ public final class FeedAdmin implements AutoCloseable {
     }
     try (var client = SealstoreClient.connect(config)) {
       return FeedChanges.createFeed(client.getAsyncClient(), definition).join().position();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof FeedChanges.UnconfirmedCreationException failure) {
+        throw new IncompleteCommandException(String.valueOf(failure.getMessage()), failure);
+      }
+      throw e;
     }
   }
 

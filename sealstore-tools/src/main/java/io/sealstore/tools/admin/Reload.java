@@ -80,7 +80,11 @@ public final class Reload {
         continue;
       }
       // A former member can hold the last copies of entries that its successor has yet to repair.
-      boolean mayHoldEntries = node.health().storage().isStorageReady() || node.silenceMillis() < 0;
+      // A layout server of version 5 reports no role.
+      boolean mayHoldEntries =
+          node.hasStorageRole()
+              || node.health().storage().isStorageReady()
+              || node.silenceMillis() < 0;
       int requiredCount = node.isUp() ? 2 * layout.tolerance() + 1 : layout.getQuorumSize();
       if (mayHoldEntries && !Redundancy.hasCompleteReplicas(status, requiredCount)) {
         throw createOmissionFailure(

@@ -11,6 +11,8 @@ import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.AdminMessage.FeedsReply;
+import io.sealstore.protocol.message.AdminMessage.FeedsRequest;
 import io.sealstore.protocol.message.AdminMessage.ReplicationRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
@@ -128,6 +130,13 @@ final class PairedCluster implements AutoCloseable {
             DigestReply.class,
             replies -> combine.apply(replies).isPresent())
         .thenApply(combine);
+  }
+
+  /** Completes with the reply of the first serving reader. */
+  CompletableFuture<Optional<FeedsReply>> requestFeeds() {
+    return collectReplies(
+            Role.READER, FeedsRequest::new, FeedsReply.class, replies -> !replies.isEmpty())
+        .thenApply(replies -> replies.stream().findFirst());
   }
 
   /** The caller sees the result in a later status, and otherwise repeats this. */

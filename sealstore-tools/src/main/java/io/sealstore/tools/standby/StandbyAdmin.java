@@ -10,6 +10,8 @@ import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.backup.StartOffsets;
+import io.sealstore.transaction.standby.FeedHandover;
+import io.sealstore.transaction.standby.FeedHandover.Feeds;
 import io.sealstore.transaction.standby.RoleChanges;
 import io.sealstore.transaction.standby.RoleChanges.Step;
 import java.io.IOException;
@@ -96,7 +98,13 @@ public final class StandbyAdmin implements AutoCloseable {
                 RoleChanges.planSwitchover(
                     status, status.layout().isPrimary() ? Optional.empty() : primaryStatus.join());
             if (step instanceof RoleChanges.ChangePrimary && !isVerified.get()) {
-              Optional<Step> obstacle = compareDigests(primary, status.watermark() - 1);
+              Optional<Step> obstacle =
+                  FeedHandover.findObstacle(
+                          new Feeds(
+                              primaryStatus.join().orElseThrow().trimOffset(),
+                              primary.requestFeeds().join()),
+                          new Feeds(status.trimOffset(), standby.requestFeeds().join()))
+                      .or(() -> compareDigests(primary, status.watermark() - 1));
               isVerified.set(obstacle.isEmpty());
               return obstacle.orElse(step);
             }

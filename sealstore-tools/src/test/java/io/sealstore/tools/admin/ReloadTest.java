@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which omissions of nodes a reload refuses. The file has only the node {@code kept}. */
 class ReloadTest {
@@ -60,6 +61,21 @@ class ReloadTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> checkChange(OMITTED, List.of(createKeptStatus(0))))
         .withMessageContaining("still needs node=omitted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesOmissionOfStorageNodeThatHasNotOpenedItsDisk(boolean isUp) {
+    Health health = new NodeHealth().createSnapshot();
+    var storage = new NodeStatus(OMITTED, isUp, true, 0, EPOCH, health, /* hasStorageRole= */ true);
+    var gateway =
+        new NodeStatus(OMITTED, isUp, true, 0, EPOCH, health, /* hasStorageRole= */ false);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> checkChange(KEPT, List.of(createKeptStatus(0), storage)))
+        .withMessageContaining("keep its disk");
+    assertThatNoException()
+        .isThrownBy(() -> checkChange(KEPT, List.of(createKeptStatus(0), gateway)));
   }
 
   private static void checkChange(Member replica, List<NodeStatus> nodes) {

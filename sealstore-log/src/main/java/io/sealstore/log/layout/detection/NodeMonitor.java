@@ -236,13 +236,15 @@ public final class NodeMonitor {
     }
     Heartbeat heartbeat = observation.heartbeat;
     long silenceMillis = NANOSECONDS.toMillis(clock.getNanoTime() - observation.heartbeatNanos);
+    Topology.Node node = cluster.findNode(nodeId);
     return new NodeStatus(
         heartbeat.node(),
         isUp(nodeId),
         isReachable(nodeId),
         silenceMillis,
         heartbeat.epoch(),
-        heartbeat.health());
+        heartbeat.health(),
+        node != null && node.hasRole(Role.STORAGE));
   }
 
   /** Sends on the connection of the node's heartbeats, so that a failover opens no connection. */
