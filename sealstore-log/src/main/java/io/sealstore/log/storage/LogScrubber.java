@@ -60,6 +60,7 @@ final class LogScrubber {
   /** The start of the last scan without damage, or of the incarnation. */
   private long verifiedNanos;
 
+  private long fileCheckNanos;
   private boolean isReading;
   private long lastTimerId;
 
@@ -73,6 +74,7 @@ final class LogScrubber {
     this.inheritedEpoch = log.getIndex().getHighestEpoch();
     this.isVerified = inheritedEpoch == 0 && log.getFiles().listCopies().isEmpty();
     this.verifiedNanos = environment.getNanoTime();
+    this.fileCheckNanos = verifiedNanos;
     Metrics metrics = environment.getMetrics();
     this.scrubbedBytes = metrics.getCounter("storage_scrubbed_bytes", "Bytes verified");
     metrics.setGauge(
@@ -129,8 +131,7 @@ final class LogScrubber {
     }
     List<EntryLocation> locations = scan.collectNextEntries(stepBytes);
     if (locations.isEmpty()) {
-      isReading = true;
-      log.checkRequiredFiles(this::finishScan);
+      checkFilesIfDue();
     } else {
       startRead(locations);
     }
@@ -157,12 +158,23 @@ final class LogScrubber {
     return true;
   }
 
+  /** The scans of a small log are so frequent that a listing in each would occupy a slow disk. */
+  private void checkFilesIfDue() {
+    if (isVerified && environment.getNanoTime() - fileCheckNanos < Timing.SETTLING_TIME_NANOS) {
+      finishScan();
+    } else {
+      isReading = true;
+      fileCheckNanos = environment.getNanoTime();
+      log.checkRequiredFiles(this::finishScan);
+    }
+  }
+
   private void finishScan() {
     isReading = false;
     scan = null;
     if (!hasDamageDuringScan) {
       isVerified = true;
-      verifiedNanos = scanStartNanos;
+      verifiedNanos = Math.min(scanStartNanos, fileCheckNanos);
     }
     scheduleStep(Timing.RETRY_INTERVAL_NANOS);
   }

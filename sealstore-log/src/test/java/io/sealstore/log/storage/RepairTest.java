@@ -236,7 +236,7 @@ class RepairTest {
         member.disk.listFiles().stream().filter(file -> file.endsWith(suffix)).toList().getLast();
     member.disk.deleteFile(name);
     fixture.expectsFailure = true;
-    fixture.runFor(1000);
+    fixture.runFor(11_000);
 
     assertThat(member.failure).isInstanceOf(DamagedEntryException.class).hasMessageContaining(name);
   }
