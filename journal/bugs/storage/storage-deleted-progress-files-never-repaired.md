@@ -6,8 +6,8 @@
 
 **Cause.** `ProgressFile` keeps its handles, so it wrote to deleted files, and nothing read them before the next start. The prepared next log file holds no entry, and so was never read either.
 
-**Fix.** A scan of `LogScrubber` ends with a check that the progress files and the unfinished log files exist. Otherwise the incarnation ends, and the next one counts as an old disk until an epoch has named it.
+**Fix.** A scan of `LogScrubber` ends with a check that the progress files and the unfinished log files exist. A deleted progress file is written again from memory, and a deleted log file ends the incarnation. My first fix ended it for both, which cost two epoch changes and the start record.
 
-**Test.** `RepairTest.endsIncarnationIfFileInUseIsDeleted`.
+**Tests.** `RepairTest.replacesDeletedProgressFiles` and `endsIncarnationIfPreparedLogFileIsDeleted`.
 
 **Cost.** One listing of the directory per scan, at most every 10 s on a verified disk, which the age of the verification includes. A listing in every scan delayed the other background tasks of a slow disk. The scan does not read the progress files: each commit overwrites one of them.

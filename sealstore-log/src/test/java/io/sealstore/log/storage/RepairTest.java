@@ -10,11 +10,13 @@ import io.sealstore.log.disk.Disk.Queue;
 import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.log.storage.file.DamagedEntryException;
 import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -224,21 +226,34 @@ class RepairTest {
     assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 18);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"storage.progress", "storage.progress2", ".log"})
-  void endsIncarnationIfFileInUseIsDeleted(String suffix) {
+  @Test
+  void endsIncarnationIfPreparedLogFileIsDeleted() {
     Node member = fixture.startMember(StorageFixture.createSettings(0, 400_000));
     member.writeEntries(1, 1, 3);
     fixture.runFor(1000);
+    String name = member.disk.listLogFiles().getLast();
 
-    // The last log file is the prepared one, which holds no entry.
-    String name =
-        member.disk.listFiles().stream().filter(file -> file.endsWith(suffix)).toList().getLast();
     member.disk.deleteFile(name);
     fixture.expectsFailure = true;
     fixture.runFor(11_000);
 
     assertThat(member.failure).isInstanceOf(DamagedEntryException.class).hasMessageContaining(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void replacesDeletedProgressFiles(long laterEntryCount) {
+    Node member = fixture.startMember(StorageFixture.createSettings(0, 400_000));
+    member.writeEntries(1, 1, 3);
+
+    ProgressTest.NAMES.forEach(member.disk::deleteFile);
+    fixture.runFor(11_000);
+    member.writeEntries(1, 3, 3 + laterEntryCount);
+    member.disk.losePower(new SplittableRandom(1));
+
+    Sealed sealed = member.restart().sealEpoch(1);
+    assertThat(sealed.hasStartRecord(member.getSelf())).isTrue();
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 2 + laterEntryCount);
   }
 
   private void waitUntilRepaired(Node node) {

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -291,11 +290,11 @@ public final class LocalLog {
   }
 
   /**
-   * Runs {@code onPresent} if the files exist that a start needs to trust the end of the log, and
-   * otherwise ends the incarnation. Writes to a deleted file succeed, and no read would find it.
+   * Runs {@code onPresent} once the files exist that a start needs to trust the end of the log. No
+   * read would miss them. The loss of an unfinished log file ends the incarnation.
    */
   public void checkRequiredFiles(Runnable onPresent) {
-    List<String> earlierNames = listRequiredNames();
+    List<String> earlierNames = listUnfinishedNames();
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> Set.copyOf(directory.listFiles()),
@@ -304,12 +303,16 @@ public final class LocalLog {
           List<String> missingNames =
               earlierNames.stream()
                   .filter(name -> !names.contains(name))
-                  .filter(listRequiredNames()::contains)
+                  .filter(listUnfinishedNames()::contains)
                   .toList();
           if (!missingNames.isEmpty()) {
             throw new DamagedEntryException("files=" + missingNames + " were deleted while in use");
           }
-          onPresent.run();
+          if (names.containsAll(ProgressFile.NAMES)) {
+            onPresent.run();
+          } else {
+            progress.replaceMissingFiles(onPresent);
+          }
         });
   }
 
@@ -329,11 +332,8 @@ public final class LocalLog {
     return context.layouts().getLayout().clusterVersion() >= StorageState.WITNESS_VERSION;
   }
 
-  private List<String> listRequiredNames() {
-    return Stream.concat(
-            ProgressFile.NAMES.stream(),
-            state.getLatestState().files().unfinishedFiles().stream().map(LogFile::getName))
-        .toList();
+  private List<String> listUnfinishedNames() {
+    return state.getLatestState().files().unfinishedFiles().stream().map(LogFile::getName).toList();
   }
 
   private void applyTrim() {

@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds the summary of the newest group, which no later group holds yet, where a truncation of the
@@ -24,6 +26,7 @@ import java.util.List;
 public final class ProgressFile {
   static final List<String> NAMES = List.of("storage.progress", "storage.progress2");
 
+  private static final Logger LOG = LoggerFactory.getLogger(ProgressFile.class);
   private static final int FILE_COUNT = NAMES.size();
   private static final int COPY_COUNT = 2;
 
@@ -113,15 +116,23 @@ public final class ProgressFile {
   /** Allocates each file's blocks, so that a later write needs no free space. */
   void reset(Directory directory) throws IOException {
     for (String name : NAMES) {
-      // A partial write to an unreadable block would fail at every start.
-      ReserveFiles.runWrite(
-          directory,
-          () -> {
-            directory.deleteFile(name);
-            try (DiskFile handle = directory.openFileForBlockWrites(name)) {
-              writeDurably(handle, Progress.NONE, COPY_COUNT);
-            }
-          });
+      createFile(directory, name, Progress.NONE);
+    }
+  }
+
+  /** Creates the deleted files again. Writes to their handles succeed, but no start reads them. */
+  void replaceMissingFiles(Directory directory) throws IOException {
+    List<String> names = directory.listFiles();
+    for (int index = 0; index < FILE_COUNT; index++) {
+      String name = NAMES.get(index);
+      if (!names.contains(name)) {
+        LOG.warn("file={} was deleted, and is written again", name);
+        createFile(directory, name, writtenProgress);
+      }
+    }
+    directory.sync();
+    for (int index = 0; index < handles.size(); index++) {
+      handles.set(index, directory.openFileForBlockWrites(NAMES.get(index))).close();
     }
   }
 
@@ -136,6 +147,18 @@ public final class ProgressFile {
    */
   void writeReleasedEnd(Directory directory, Position releasedEnd) throws IOException {
     write(directory, writtenProgress.withReleasedEnd(releasedEnd), /* copyCount= */ 1);
+  }
+
+  private void createFile(Directory directory, String name, Progress progress) throws IOException {
+    // A partial write to an unreadable block would fail at every start.
+    ReserveFiles.runWrite(
+        directory,
+        () -> {
+          directory.deleteFile(name);
+          try (DiskFile handle = directory.openFileForBlockWrites(name)) {
+            writeDurably(handle, progress, COPY_COUNT);
+          }
+        });
   }
 
   private void write(Directory directory, Progress progress, int copyCount) throws IOException {

@@ -49,6 +49,16 @@ final class ProgressStore {
     hasUncopiedSummary = true;
   }
 
+  void replaceMissingFiles(Runnable onDurable) {
+    disk.submit(
+        Disk.Queue.LOG,
+        directory -> {
+          file.replaceMissingFiles(directory);
+          return file;
+        },
+        _ -> onDurable.run());
+  }
+
   private void handleTick() {
     Position releasedEnd = getReleasedEnd();
     boolean isDue = !hasRecentGroup || ++busyTickCount >= MAX_BUSY_TICK_COUNT;
