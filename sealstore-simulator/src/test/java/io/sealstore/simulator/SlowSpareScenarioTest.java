@@ -77,8 +77,8 @@ class SlowSpareScenarioTest {
   @Test
   void reportsNoStallForProbeOfSlowIdleSpare() {
     replaceSlowReplica();
-    // The trims of the last checkpoints write the state too.
-    cluster.runFor(Duration.ofSeconds(20));
+    // The trims of the last checkpoints write the state too, behind a backlog of slow tasks.
+    cluster.runFor(Duration.ofSeconds(40));
     slowNode.setDiskTaskDuration(Duration.ofSeconds(12));
     int rewriteCount = 5;
     int stallCount = 0;
