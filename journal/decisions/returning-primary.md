@@ -32,9 +32,12 @@ The model has 2.1M states, and 8 mutants that each admit a request after the fai
 - A forced failover takes 5.5 s longer.
 - A primary whose layout servers have all restarted or paused for 5 s is unavailable until its standby has a running epoch and answers, or until `standby stop`. With tolerance 0, that is each restart of the one layout server. With a working standby, it costs a connection and a round trip.
 - A gateway of such a primary that reaches no layout server for 5 s refuses even stale reads. Before, a running epoch outlived all layout servers.
+- The primary's sequencer keeps a connection to the standby, on which each layout server asks for the term once a second.
 - Each gateway sends each layout server two queries a second, and reads the clock once more for each request and each batch of events. A cluster without a standby does neither.
 
 ## What no protocol can do
+
+A reply that has passed the gateway's last check before a pause still leaves afterwards, like one that the network delays. Its commit is among the uncopied ones that a forced failover loses.
 
 Take a primary that keeps running, and whose clients reach only it. In one run the standby is dead. In another it is cut off, and promoted by force.
 The primary and those clients receive the same messages in both runs, so they act alike. A primary that stops in the second run therefore stops when its standby dies, which makes the pair less available than one cluster.

@@ -58,11 +58,13 @@ public final class RoleLease {
     }
   }
 
-  /** Asks the layout servers for a {@link RoleConfirmation}, and returns the query. */
-  public RoleQuery sendQuery() {
-    var query = new RoleQuery(environment.getSelf(), standbyLogId, environment.getNanoTime());
-    environment.sendToGroup(layouts.getLayout().layoutServers(), query);
-    return query;
+  public RoleQuery createQuery() {
+    return new RoleQuery(environment.getSelf(), standbyLogId, environment.getNanoTime());
+  }
+
+  /** Asks the layout servers for a {@link RoleConfirmation}. */
+  public void sendQuery() {
+    environment.sendToGroup(layouts.getLayout().layoutServers(), createQuery());
   }
 
   /** Returns whether {@code query} concerns the standby of the newest layout. */

@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.LayoutMessage.Accept;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.RoleConfirmation;
+import io.sealstore.protocol.message.LayoutMessage.TermNotice;
 import io.sealstore.protocol.message.LayoutMessage.TermQuery;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
@@ -166,6 +167,19 @@ class ReturningPrimaryScenarioTest {
     RemoteCluster former = replication.peer();
     var next = new RemoteCluster("next", former.logId() + 1, former.tolerance(), former.nodes());
     assertThat(replication.withPeer(next).hasStandby()).isTrue();
+  }
+
+  @Test
+  void deposesRunningPrimaryThatGetsNoNoticeOfTerm() {
+    first.holdMessages(TermNotice.class);
+    Runnable healLink = pair.cutLink();
+    pair.failOver(second);
+
+    healLink.run();
+
+    first.pollUntil(
+        "the deposition",
+        () -> first.getLayout().getReplication().mode() == Replication.Mode.DEPOSED);
   }
 
   @Test

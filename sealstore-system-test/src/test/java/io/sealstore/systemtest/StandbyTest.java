@@ -8,6 +8,10 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
+import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +96,18 @@ class StandbyTest {
       runStandby(west, "stop").assertSuccess();
       runStandby(east, "promote").assertFailure("the primary has no standby");
       runStandby(east, "start", "--primary", west.getClusterFile()).assertSuccess();
+
+      west.killNodes();
+      for (NodeConfig node : ClusterConfig.load(west.getClusterFile()).nodes()) {
+        if (node.roles().contains(Role.LAYOUT) || node.roles().contains(Role.STORAGE)) {
+          Directories.deleteRecursively(west.getDataDirectory(node.id()));
+        }
+      }
+      west.launchNodes();
+      west.runSubcommand("bootstrap").assertSuccess();
+      west.startNodes();
+      runStandby(east, "promote", "--force", "--confirm-primary-stopped")
+          .assertFailure("the primary is available");
     }
   }
 

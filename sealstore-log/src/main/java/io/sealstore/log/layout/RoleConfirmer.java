@@ -33,12 +33,15 @@ final class RoleConfirmer {
   private final Map<Peer, RoleQuery> pendingQueries = new LinkedHashMap<>();
   private final Map<String, TermReport> reportsByServerId = new TreeMap<>();
 
+  private long lastTermQueryNanos;
+
   RoleConfirmer(NodeContext context, ClusterView cluster, AcceptorStore store) {
     this.environment = context.environment();
     this.cluster = cluster;
     this.store = store;
     this.lease = cluster.getRoleLease();
     this.timer = new OnDemandTimer(environment, this::refreshLease);
+    this.lastTermQueryNanos = environment.getNanoTime();
     context.layouts().addListener(_ -> refreshLease());
     environment.addMessageHandler(RoleQuery.class, this::handleRoleQuery);
     environment.addMessageHandler(
@@ -57,10 +60,16 @@ final class RoleConfirmer {
       lease.renewLease();
     }
     if (!isMember() || !lease.isValid()) {
-      RoleQuery query = lease.sendQuery();
-      if (isMember()) {
-        environment.getPeer(cluster.getLayout().sequencer().nodeId()).send(new TermQuery(query));
-      }
+      lease.sendQuery();
+    }
+    // A new primary that has got another standby no longer announces its term to this cluster.
+    long nowNanos = environment.getNanoTime();
+    if (isMember()
+        && (!lease.isValid() || nowNanos - lastTermQueryNanos >= Timing.REFRESH_INTERVAL_NANOS)) {
+      lastTermQueryNanos = nowNanos;
+      environment
+          .getPeer(cluster.getLayout().sequencer().nodeId())
+          .send(new TermQuery(lease.createQuery()));
     }
     answerQueries();
     timer.arm(isMember() ? Timing.RETRY_INTERVAL_NANOS : Timing.REFRESH_INTERVAL_NANOS);
@@ -111,11 +120,13 @@ final class RoleConfirmer {
               request.query(),
               environment.getSelf().nodeId(),
               layout.epoch(),
-              layout.getReplication().term()));
+              layout.getReplication().term(),
+              layout.getReplication().signTerm()));
     }
   }
 
   private void handleTermReport(TermReport report) {
+    cluster.getAmendments().reportTerm(cluster.getLayout(), report.signedTerm());
     Replication replication = cluster.getLayout().getReplication();
     if (!report.query().sender().equals(environment.getSelf())
         || !lease.isCurrent(report.query())

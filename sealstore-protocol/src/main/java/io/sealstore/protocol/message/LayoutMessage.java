@@ -248,10 +248,14 @@ public sealed interface LayoutMessage extends Message {
   @Since(6)
   record TermQuery(RoleQuery query) implements LayoutMessage {}
 
-  /** A layout server of the standby's {@code epoch} has not voted to end it. */
+  /**
+   * A layout server of the standby's {@code epoch} has not voted to end it.
+   *
+   * @param signedTerm proves {@code term} if that cluster has become the primary
+   */
   @WireId(248)
   @Since(6)
-  record TermReport(RoleQuery query, String serverId, long epoch, long term)
+  record TermReport(RoleQuery query, String serverId, long epoch, long term, SignedTerm signedTerm)
       implements LayoutMessage {}
 
   /** The recent epoch changes that one layout server knows, sent to the others. */

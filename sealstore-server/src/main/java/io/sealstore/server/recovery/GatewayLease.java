@@ -65,7 +65,7 @@ final class GatewayLease {
 
   private void renewLease() {
     if (lease.isRequired()) {
-      var _ = lease.sendQuery();
+      lease.sendQuery();
       renewalTimer.arm(Timing.REFRESH_INTERVAL_NANOS / 2);
     }
   }
@@ -75,7 +75,7 @@ final class GatewayLease {
       setUnansweredQueryCount(0);
       return;
     }
-    var _ = lease.sendQuery();
+    lease.sendQuery();
     setUnansweredQueryCount(Math.min(unansweredQueryCount + 1, MAX_UNANSWERED_QUERY_COUNT));
     retryTimer.arm(Timing.RETRY_INTERVAL_NANOS);
   }

@@ -92,7 +92,8 @@ final class PairedCluster implements AutoCloseable {
             ClusterStatus.selectNewest(
                 replies.stream()
                     .map(StatusReply::status)
-                    .filter(status -> status.layout().logId() == nodes.logId())))
+                    .filter(status ->
+                        nodes.logId() == LogIds.NONE || status.layout().logId() == nodes.logId())))
         .thenApply(status -> {
           status.map(ClusterStatus::layout).ifPresent(tracker::recordLayout);
           return status;

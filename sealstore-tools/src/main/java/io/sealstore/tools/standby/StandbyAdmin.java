@@ -4,6 +4,7 @@ import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.MirrorHealth;
 import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
@@ -81,7 +82,7 @@ public final class StandbyAdmin implements AutoCloseable {
   /** Makes the standby the primary, and the primary its standby, without a loss. */
   public Promotion switchOver() throws IOException, InterruptedException {
     ClusterStatus before = standby.fetchStatus();
-    try (var primary = connectPeer()) {
+    try (var primary = connectPeer(/* isAnyLog= */ false)) {
       var isVerified = new AtomicBoolean();
       long firstTerm = before.layout().getReplication().term();
       runSteps(
@@ -117,7 +118,7 @@ public final class StandbyAdmin implements AutoCloseable {
   /** Makes the standby the primary of a new history, with the commits that it has copied. */
   public Promotion failOver() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    try (var primary = connectPeer();
+    try (var primary = connectPeer(/* isAnyLog= */ true);
         var admin = new ClusterAdmin(config)) {
       ClusterStatus before = standby.fetchStatus();
       Instant now = Instant.ofEpochMilli(admin.fetchTimeMillis());
@@ -148,9 +149,12 @@ public final class StandbyAdmin implements AutoCloseable {
     new RoleCommand(standby, primary, timeout, planner).runSteps();
   }
 
-  private PairedCluster connectPeer() throws IOException {
+  private PairedCluster connectPeer(boolean isAnyLog) throws IOException {
+    RemoteCluster peer = standby.fetchStatus().layout().getReplication().peer();
     return new PairedCluster(
-        standby.fetchStatus().layout().getReplication().peer(),
+        isAnyLog
+            ? new RemoteCluster(peer.clusterId(), LogIds.NONE, peer.tolerance(), peer.nodes())
+            : peer,
         config.toClusterAddresses().credentials());
   }
 

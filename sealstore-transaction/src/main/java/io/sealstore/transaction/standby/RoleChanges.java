@@ -177,6 +177,8 @@ public final class RoleChanges {
   /**
    * Plans {@code standby promote --force}.
    *
+   * @param primaryStatus of any log at the primary's addresses, since clients may reach a restored
+   *     one
    * @param stoppedNanos the time since the operator has confirmed that the primary is stopped
    * @param historyId a new random id
    * @param startOffset above every offset that the primary may have granted
@@ -194,6 +196,7 @@ public final class RoleChanges {
     }
     Optional<Replication> replacement =
         primaryStatus
+            .filter(status -> status.layout().logId() == own.peer().logId())
             .map(status -> status.layout().getReplication())
             .filter(other -> other.peer().logId() != layout.logId());
     if (replacement.isPresent()) {
