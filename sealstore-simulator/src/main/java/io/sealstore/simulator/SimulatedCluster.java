@@ -13,7 +13,6 @@ import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.oracle.LogOracle;
-import io.sealstore.simulator.oracle.ReplyOracle;
 import io.sealstore.simulator.oracle.VerdictOracle;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Property;
@@ -47,24 +46,14 @@ public final class SimulatedCluster implements AutoCloseable {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** The oracles of one log. */
-  private record Oracles(VerdictOracle verdicts, LogOracle log, ReplyOracle replies) {
-    static Oracles create(SimulatedCluster cluster, Simulation simulation, ClusterSpec spec) {
-      var verdicts =
-          new VerdictOracle(
-              simulation, spec.settings().reader().replayFormat(), spec.topology().tolerance());
-      var log = new LogOracle(decision -> cluster.applyDecision(verdicts, decision));
-      return new Oracles(verdicts, log, new ReplyOracle(log, verdicts));
-    }
-  }
-
   private final Simulation simulation;
 
   private final SimulatedNetwork network;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
   private final Operator operator;
   private ClusterSpec spec;
-  private Oracles oracles;
+  private LogOracle logOracle = new LogOracle(this::applyDecision);
+  private HistoryOracles historyOracles;
   private FileOracle fileOracle = new FileOracle(this);
   private @Nullable Long formerLogId;
   private int clientCount;
@@ -73,15 +62,12 @@ public final class SimulatedCluster implements AutoCloseable {
   /** The other cluster of a pair. */
   private @Nullable SimulatedCluster peer;
 
-  /** After a forced failover, the oracles of verdicts and replies cannot follow both histories. */
-  private boolean hasForked;
-
   /** Creates a cluster whose nodes have not been started. */
   public SimulatedCluster(Simulation simulation, ClusterSpec spec) {
     this.simulation = simulation;
     this.spec = spec;
     this.network = new SimulatedNetwork(simulation, spec.networkLatencyNanos());
-    this.oracles = Oracles.create(this, simulation, spec);
+    this.historyOracles = new HistoryOracles(simulation, spec, logOracle);
     network.observeSends(this::observeSend);
     for (var node : spec.topology().nodes()) {
       nodes.put(
@@ -107,10 +93,10 @@ public final class SimulatedCluster implements AutoCloseable {
   public SimulatedCluster createPeer() {
     var other = new SimulatedCluster(simulation, spec);
     other.network.joinNetwork(network);
-    var log = new LogOracle(decision -> other.applyDecision(oracles.verdicts(), decision));
-    other.oracles = new Oracles(oracles.verdicts(), log, oracles.replies());
-    log.setPeer(oracles.log());
-    oracles.log().setPeer(log);
+    historyOracles.enableForks();
+    other.historyOracles = historyOracles;
+    other.logOracle.setPeer(logOracle);
+    logOracle.setPeer(other.logOracle);
     other.peer = this;
     other.isForStandby = true;
     peer = other;
@@ -133,7 +119,8 @@ public final class SimulatedCluster implements AutoCloseable {
     for (SimulatedNode node : nodes.values()) {
       node.abandonLog(logId, /* isPaused= */ pausedNodes.contains(node));
     }
-    oracles = Oracles.create(this, simulation, spec);
+    logOracle = new LogOracle(this::applyDecision);
+    historyOracles = new HistoryOracles(simulation, spec, logOracle);
     fileOracle = new FileOracle(this);
   }
 
@@ -179,7 +166,7 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   public LogOracle getLogOracle() {
-    return oracles.log();
+    return logOracle;
   }
 
   public FileOracle getFileOracle() {
@@ -187,12 +174,12 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   public VerdictOracle getVerdictOracle() {
-    return oracles.verdicts();
+    return historyOracles.verdicts;
   }
 
   /** Returns the newest layout that any node has adopted. */
   public Layout getLayout() {
-    return oracles.log().getLayout();
+    return logOracle.getLayout();
   }
 
   public SimulatedNode getNode(String nodeId) {
@@ -342,37 +329,37 @@ public final class SimulatedCluster implements AutoCloseable {
     if (isFormerLog(sent.logId())) {
       return;
     }
-    oracles.log().observeMessage(sent.message());
-    if (!hasForked) {
-      oracles.replies().observeMessage(sent.message());
+    logOracle.observeMessage(sent.message());
+    historyOracles.observeRequest(sent.message(), logOracle.getHistoryEndOffset());
+    if (peer != null && hasForked()) {
+      // A client can send its requests to the gateways of both clusters.
+      peer.historyOracles.observeRequest(sent.message(), peer.logOracle.getEndOffset());
     }
+    historyOracles.replies.checkReply(sent.message());
     fileOracle.observeSend(sent);
     if (sent.message() instanceof Confirm confirm) {
       long errorMillis = network.getHost(sent.senderId()).getWallClockError().toMillis();
       var requester = network.getHost(sent.receiverId()).findProcess();
-      oracles
-          .verdicts()
-          .getClockOracle()
-          .observeReading(
-              sent.receiverId(),
-              confirm.requestId(),
-              sent.senderId(),
-              errorMillis,
-              requester != null && requester.hasCorrectMonotonicClock());
+      boolean canMeasureWindow = requester != null && requester.hasCorrectMonotonicClock();
+      historyOracles.observeReading(clocks ->
+          clocks.observeReading(
+              sent.receiverId(), confirm.requestId(), sent.senderId(), errorMillis, canMeasureWindow));
     }
   }
 
-  private void applyDecision(VerdictOracle verdicts, LogOracle.Decision decision) {
-    if (!hasForked) {
-      verdicts.applyDecision(decision);
-    }
+  private void applyDecision(LogOracle.Decision decision) {
+    historyOracles.applyDecision(decision);
+  }
+
+  private boolean hasForked() {
+    return peer != null && !peer.historyOracles.equals(historyOracles);
   }
 
   private void observeLayout(Layout layout) {
-    if (peer != null && !layout.getReplication().history().lostRanges().isEmpty()) {
+    if (peer != null && !hasForked() && !layout.getReplication().history().lostRanges().isEmpty()) {
       for (SimulatedCluster cluster : List.of(this, peer)) {
-        cluster.hasForked = true;
-        cluster.oracles.log().setPeer(null);
+        cluster.logOracle.setPeer(null);
+        cluster.historyOracles = cluster.historyOracles.createFork(cluster.logOracle);
       }
     }
     if (isFormerLog(layout.logId())) {
@@ -381,7 +368,7 @@ public final class SimulatedCluster implements AutoCloseable {
     if (layout.epoch() > getLayout().epoch() && simulation.isTracing()) {
       simulation.writeTrace("decided " + ValueFormat.formatValue(layout));
     }
-    simulation.runCheck(() -> oracles.log().observeLayout(layout));
+    simulation.runCheck(() -> logOracle.observeLayout(layout));
   }
 
   private AssertionError createTimeoutFailure(String description, Duration timeout) {

@@ -125,21 +125,20 @@ class BarrierTimeTest {
     assertLastBounds(sign * HOUR_MILLIS);
   }
 
-  /** The errors are too small to contradict the previous round. */
+  /** The second error is too small to contradict the first round. */
   @Test
   void limitsLateReadingsToBoundsOfEarlierRound() {
     startCluster(1, "s1", "s2", "s3");
     assertBounds(0);
-    errorMillisByNodeId.put("s1", 408L);
+    errorMillisByNodeId.put("s1", HOUR_MILLIS);
     silentIds.addAll(List.of("s2", "s3"));
-    replyDelayMillisByNodeId.put("s1", 400L);
     AtomicBoolean isFinished = startRound();
     network.advanceTime(1);
-    errorMillisByNodeId.put("s1", 0L);
+    errorMillisByNodeId.clear();
     network.advanceTime(300);
 
-    errorMillisByNodeId.put("s2", 90L);
-    silentIds.remove("s2");
+    errorMillisByNodeId.put("s2", 8L);
+    silentIds.clear();
     network.waitUntil(isFinished::get, 1000);
 
     assertThat(barrier.getTime().passedMillis()).isLessThanOrEqualTo(getNowMillis());

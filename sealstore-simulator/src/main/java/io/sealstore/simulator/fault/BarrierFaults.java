@@ -79,7 +79,8 @@ final class BarrierFaults {
         });
   }
 
-  private Runnable startReads(String gatewayId, Runnable endFault) {
+  /** Sends fresh reads to {@code gatewayId}, until the returned action runs {@code endFault}. */
+  Runnable startReads(String gatewayId, Runnable endFault) {
     var reads = new ReadLoop(gatewayId);
     reads.sendRead();
     return () -> {

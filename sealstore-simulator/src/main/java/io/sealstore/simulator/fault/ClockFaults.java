@@ -62,8 +62,7 @@ final class ClockFaults {
    * A gateway's round reads some wrong clocks, and reaches the other replicas only after those have
    * been corrected and others have the same error. Replies of the first ones can be late too.
    */
-  Runnable jumpClocksInSuccession() {
-    String gatewayId = simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId();
+  Runnable jumpClocksInSuccession(String gatewayId) {
     Duration error = drawError();
     List<Host> firstHosts = acquireHosts();
     List<String> firstIds = firstHosts.stream().map(Host::getId).toList();

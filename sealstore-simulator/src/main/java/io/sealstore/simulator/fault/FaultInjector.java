@@ -240,7 +240,10 @@ public final class FaultInjector {
                       MILLISECONDS.toNanos(simulation.drawLogUniform(10, 100_000))));
       case WALL_CLOCK_JUMP -> clockFaults.jumpClocks();
       case WALL_CLOCK_JUMP_OF_ALL -> clockFaults.jumpAllStorageClocks();
-      case WALL_CLOCK_SUCCESSION -> clockFaults.jumpClocksInSuccession();
+      case WALL_CLOCK_SUCCESSION -> {
+        String gatewayId = simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId();
+        yield barrierFaults.startReads(gatewayId, clockFaults.jumpClocksInSuccession(gatewayId));
+      }
       case WALL_CLOCK_SUSPENSION -> clockFaults.suspendHosts();
       case CONNECTION_RESET -> applyToProcess(host, SimulatedProcess::resetConnections);
       case ISOLATION -> networkFaults.isolateHost(host.getId());

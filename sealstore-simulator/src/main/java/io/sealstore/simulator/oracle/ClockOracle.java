@@ -103,6 +103,15 @@ public final class ClockOracle {
         simulation.getWallClockMillis());
   }
 
+  /** Checks the time of a round, also if no stamp has it. */
+  void checkPassedTime(long timeMillis) {
+    EXPIRY.check(
+        timeMillis <= simulation.getWallClockMillis() + maxLeadMillis,
+        "a round has passedMillis=%s at trueMillis=%s",
+        timeMillis,
+        simulation.getWallClockMillis());
+  }
+
   void checkCommitTime(long timeMillis) {
     EXPIRY.check(
         timeMillis

@@ -60,28 +60,39 @@ public final class ReplyOracle {
     this.verdicts = verdicts;
   }
 
-  public void observeMessage(Message message) {
+  /**
+   * Ignores other messages than requests.
+   *
+   * @param endOffset the lowest offset that was not final when {@code message} was sent
+   */
+  public void observeRequest(Message message, long endOffset) {
     switch (message) {
-      case ReadRequest request -> observeRead(request);
+      case ReadRequest request -> observeRead(request, endOffset);
       case ShardRead read -> reads.put(read.request().requestId(), read.request());
       case ShardCompare compare ->
           conditionsById.put(compare.request().requestId(), compare.request().conditions());
-      case CompareReply reply -> checkMismatches(reply);
-      case ReadReply reply ->
-          checkValues(Objects.requireNonNull(reads.get(reply.requestId())).keys(), reply);
       case CommitRequest request -> {
         commits.put(request.requestId(), request.transaction());
         conditionsById.put(request.requestId(), request.conditions());
         if (request.retryRead() == RetryRead.FRESH || !request.conditions().isEmpty()) {
-          barrierOffsets.put(request.requestId(), log.getHistoryEndOffset() - 1);
+          barrierOffsets.put(request.requestId(), endOffset - 1);
         }
         verdicts.observeRequest(request);
       }
       case PurgeRequest request -> purgeRequestIds.add(request.requestId());
-      case CommitReply reply when !purgeRequestIds.contains(reply.requestId()) ->
-          checkOutcome(reply);
       case CloseKeyRequest request -> verdicts.observeClosure(request);
       case FeedAcknowledgementRequest request -> verdicts.observeAcknowledgement(request);
+      default -> {}
+    }
+  }
+
+  /** Ignores other messages than replies. */
+  public void checkReply(Message message) {
+    switch (message) {
+      case CompareReply reply -> checkMismatches(reply);
+      case ReadReply reply -> checkRead(reply);
+      case CommitReply reply when !purgeRequestIds.contains(reply.requestId()) ->
+          checkOutcome(reply);
       case Verdicts batch ->
           SAME_PREFIX.check(
               batch.outcomes().equals(verdicts.findOutcomes(batch.offset(), batch.batchId())),
@@ -92,10 +103,18 @@ public final class ReplyOracle {
     }
   }
 
-  private void observeRead(ReadRequest request) {
+  private void observeRead(ReadRequest request, long endOffset) {
     reads.put(request.requestId(), request);
     if (request.selector().mode() == SnapshotSelector.Mode.FRESH) {
-      barrierOffsets.put(request.requestId(), log.getHistoryEndOffset() - 1);
+      barrierOffsets.put(request.requestId(), endOffset - 1);
+    }
+  }
+
+  private void checkRead(ReadReply reply) {
+    ReadRequest request = Objects.requireNonNull(reads.get(reply.requestId()));
+    checkValues(request.keys(), reply);
+    if (request.selector().mode() == SnapshotSelector.Mode.FRESH) {
+      verdicts.getClockOracle().checkPassedTime(reply.time().passedMillis());
     }
   }
 

@@ -118,6 +118,14 @@ public final class Simulation {
     }
   }
 
+  /** Repeats an oracle's {@code observation} of the past time {@code timeNanos}. */
+  public void replayObservation(long timeNanos, Runnable observation) {
+    long presentNanos = nowNanos;
+    nowNanos = timeNanos;
+    runCheck(observation);
+    nowNanos = presentNanos;
+  }
+
   /** Ends the run after the current event. Only the first failure is kept. */
   public void reportFailure(Throwable cause) {
     if (failure == null) {
