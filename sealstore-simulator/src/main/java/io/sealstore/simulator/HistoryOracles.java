@@ -47,15 +47,16 @@ final class HistoryOracles {
     var fork = new HistoryOracles(simulation, spec, log);
     fork.forkOffset = log.getEndOffset();
     for (Observation observation : observations) {
-      simulation.replayObservation(observation.timeNanos(), () -> observation.action().accept(fork));
+      simulation.replayObservation(
+          observation.timeNanos(), () -> observation.action().accept(fork));
     }
     fork.forkOffset = Long.MAX_VALUE;
     return fork;
   }
 
   void observeRequest(Message message, long endOffset) {
-    applyObservation(
-        oracles -> oracles.replies.observeRequest(message, Math.min(endOffset, oracles.forkOffset)));
+    applyObservation(oracles ->
+        oracles.replies.observeRequest(message, Math.min(endOffset, oracles.forkOffset)));
   }
 
   void observeReading(Consumer<ClockOracle> observation) {
@@ -63,12 +64,11 @@ final class HistoryOracles {
   }
 
   void applyDecision(LogOracle.Decision decision) {
-    applyObservation(
-        oracles -> {
-          if (decision.offset() < oracles.forkOffset) {
-            oracles.verdicts.applyDecision(decision);
-          }
-        });
+    applyObservation(oracles -> {
+      if (decision.offset() < oracles.forkOffset) {
+        oracles.verdicts.applyDecision(decision);
+      }
+    });
   }
 
   private void applyObservation(Consumer<HistoryOracles> action) {

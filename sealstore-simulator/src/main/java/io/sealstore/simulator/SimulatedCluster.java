@@ -343,7 +343,11 @@ public final class SimulatedCluster implements AutoCloseable {
       boolean canMeasureWindow = requester != null && requester.hasCorrectMonotonicClock();
       historyOracles.observeReading(clocks ->
           clocks.observeReading(
-              sent.receiverId(), confirm.requestId(), sent.senderId(), errorMillis, canMeasureWindow));
+              sent.receiverId(),
+              confirm.requestId(),
+              sent.senderId(),
+              errorMillis,
+              canMeasureWindow));
     }
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a commit time. */
 class ClusterTimeScenarioTest extends ClockScenario {
@@ -144,6 +145,53 @@ class ClusterTimeScenarioTest extends ClockScenario {
 
     assertExpiresOnTime();
     assertCurrentCommitTimes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void ignoresLastReadingOfStoppedReplica(int sign) {
+    startCluster(/* spareCount= */ 1);
+    List<String> replicaIds = cluster.getLayout().stripes().getFirst().getNodeIds();
+    setClockError(replicaIds.get(2), CLOCK_ERROR.multipliedBy(sign));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode(replicaIds.get(2)).kill();
+    cluster.runFor(OUTAGE);
+    setClockError(replicaIds.get(1), CLOCK_ERROR.multipliedBy(sign));
+    cluster.runFor(Duration.ofSeconds(1));
+    commitHold();
+
+    assertExpiresOnTime();
+    assertCurrentCommitTimes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void reportsLatenessThatCutLinkAllowsAndBoundsItByClockError(int sign) {
+    startCluster(/* spareCount= */ 0);
+    Duration error = Duration.ofSeconds(5);
+    setClockError("storage-0", error.multipliedBy(sign));
+    var _ = cluster.getNetwork().blockLinks(List.of("gateway-0"), List.of("storage-2"));
+    cluster.runFor(Duration.ofSeconds(1));
+    commitHold();
+
+    assertExpiresWithin(MAX_LATENESS.plus(error));
+    assertThat(cluster.fetchStatus().orElseThrow().problems())
+        .anyMatch(problem -> problem.cause().contains("expiry can be late"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "confirmation-by-two-disagreeing-clocks",
+      withExceptions = AssertionError.class)
+  void keepsTimeOnThreeHostsWithOneDownAndOneWrongClock() {
+    startThreeHosts();
+    setClockError("node-1", CLOCK_ERROR);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode("node-2").kill();
+    cluster.runFor(OUTAGE);
+    commitHold();
+
+    assertExpiresOnTime();
   }
 
   /** Nothing shows which of the two clocks is right, so the hold is late by the error at most. */
@@ -468,6 +516,29 @@ class ClusterTimeScenarioTest extends ClockScenario {
 
     assertExpiresOnTime();
     assertThat(cluster.getLayout().layoutServers().members()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void followsNoMajorityOfWrongClocksAmongThreeRunningReplicasOfFive(int sign) {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(2, 1, 1, 0));
+    client = cluster.connectClient().getApi();
+    List.of("storage-0", "storage-1")
+        .forEach(nodeId -> setClockError(nodeId, CLOCK_ERROR.multipliedBy(sign)));
+    commitHold();
+    List<String> pausedIds = List.of("storage-3", "storage-4");
+    pausedIds.forEach(nodeId -> cluster.getNode(nodeId).pause());
+
+    cluster.runFor(TIME_TO_LIVE.minusMillis(100));
+    assertThat(hasHold()).isTrue();
+    assertThat(cluster.getLayout().stripes().getFirst().members()).hasSize(3);
+    if (sign < 0) {
+      // Two slow clocks of three stop log time until the others return.
+      pausedIds.forEach(nodeId -> cluster.getNode(nodeId).resume());
+      cluster.pollUntil("the repair", cluster::isFullyReplicated);
+    }
+    cluster.runFor(MAX_LATENESS);
+    assertThat(hasHold()).isFalse();
   }
 
   @Test

@@ -45,12 +45,24 @@ class ExpiryScenarioTest {
   private AsyncSealstoreClient client;
 
   static Stream<Arguments> listWrongClocks() {
-    return Stream.of("gateway-0", "reader-0", "layout-0", "layout-1", "sequencer-0", "client-0")
+    return Stream.of(
+            "gateway-0",
+            "reader-0",
+            "layout-0",
+            "layout-1",
+            "sequencer-0",
+            "client-0",
+            "storage-0",
+            "storage-1",
+            "storage-2")
         .flatMap(hostId ->
             Stream.of(1, -1)
                 .flatMap(sign ->
                     Stream.of(0, 1).map(tolerance -> Arguments.of(hostId, sign, tolerance))))
-        .filter(arguments -> !List.of(arguments.get()).containsAll(List.of("layout-1", 0)));
+        // Tolerance 0 has one layout server, and tolerates no wrong storage clock.
+        .filter(arguments ->
+            !arguments.get()[2].equals(0)
+                || !arguments.get()[0].toString().matches("layout-1|storage-."));
   }
 
   @AfterEach

@@ -68,7 +68,9 @@ class ForcedFailoverFaultTest {
           pair.second
               .waitForResult(
                   client.commitConditionally(
-                      TransactionOptions.DEFAULT, List.of(), writes -> writes.put(key, new byte[1])))
+                      TransactionOptions.DEFAULT,
+                      List.of(),
+                      writes -> writes.put(key, new byte[1])))
               .position()
               .value();
       assertThat(pair.second.getVerdictOracle().getModel().getValue(key, position).isPresent())
@@ -92,7 +94,8 @@ class ForcedFailoverFaultTest {
     }
   }
 
-  private static CompletableFuture<?> startCall(Simulation simulation, AsyncSealstoreClient client) {
+  private static CompletableFuture<?> startCall(
+      Simulation simulation, AsyncSealstoreClient client) {
     var options =
         TransactionOptions.DEFAULT
             .withTimeout(Duration.ofSeconds(3))

@@ -31,6 +31,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client outlives its log. In the new one, every former position is soon below the head. */
 class FormerLogClientScenarioTest {
@@ -154,6 +155,21 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "repeat-before-restore-not-final: a new log does not show that a restore will follow",
+      withExceptions = AssertionError.class)
+  void deniesNoFormerCommitInLogThatAwaitsNoRestore() {
+    TransactionOptions options = OPTIONS.withIdempotencyKey("payment");
+    cluster.waitForResult(
+        client.commitConditionally(options, List.of(), writes -> writes.put(SEAT, new byte[1])));
+    createLogAnew(0);
+
+    var repeat = cluster.connectClient().getApi().runTransaction(options, tx -> tx.get(SEAT));
+
+    assertThat(catchThrowable(() -> cluster.waitForResult(repeat))).isNotNull();
+  }
+
+  @Test
   void neverCommitsOnReadsOfFormerLog() {
     AsyncTransaction transaction = client.beginTransaction(OPTIONS);
     cluster.waitForResult(transaction.get(SEAT));
@@ -225,6 +241,24 @@ class FormerLogClientScenarioTest {
   /** Every partition looks the same to them, so they cannot refuse a stale read. */
   @Test
   void servesOnlyStaleReadsAtCutOffGatewayOfFormerLog() {
+    createLogBesideCutOffGateway();
+
+    assertThat(readFormerRecord(client)).isNotEmpty();
+    var read = client.runReadOnly(OPTIONS, view -> view.get(Key.of(FormerLogs.TABLE, "record-0")));
+    assertThat(waitForFailure(read, NotAppliedException.class)).hasMessageContaining("TIMEOUT");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "log-identity: every partition looks the same, and permits stale reads",
+      withExceptions = AssertionError.class)
+  void readsNoFormerRecordAtCutOffGatewayWithFormerClient() {
+    createLogBesideCutOffGateway();
+
+    assertThat(readFormerRecord(client)).isEmpty();
+  }
+
+  private void createLogBesideCutOffGateway() {
     List<String> cutOffIds = List.of("gateway-0", "reader-0", process.getId());
     List<SimulatedNode> cutOffNodes =
         List.of(cluster.getNode("gateway-0"), cluster.getNode("reader-0"));
@@ -240,10 +274,6 @@ class FormerLogClientScenarioTest {
     cutOffNodes.forEach(SimulatedNode::resume);
     cluster.startNodes();
     cluster.pollUntil("the log exists", () -> cluster.getLayout().isBootstrapped());
-
-    assertThat(readFormerRecord(client)).isNotEmpty();
-    var read = client.runReadOnly(OPTIONS, view -> view.get(Key.of(FormerLogs.TABLE, "record-0")));
-    assertThat(waitForFailure(read, NotAppliedException.class)).hasMessageContaining("TIMEOUT");
   }
 
   @Test
@@ -272,6 +302,20 @@ class FormerLogClientScenarioTest {
             .getApi()
             .createClientForLog(storedLogId)
             .readChanges(OPTIONS, storedPosition, Set.of());
+
+    assertThat(catchThrowable(() -> cluster.waitForResult(page)))
+        .hasMessageContaining("POSITION_TRIMMED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "log-identity: a position is one number, which names no log",
+      withExceptions = AssertionError.class)
+  void refusesFeedPositionOfFormerLogThatWasStoredWithoutLogId() {
+    var storedPosition = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+    createLogAnew(3 * FORMER_RECORD_COUNT);
+
+    var page = cluster.connectClient().getApi().readChanges(OPTIONS, storedPosition, Set.of());
 
     assertThat(catchThrowable(() -> cluster.waitForResult(page)))
         .hasMessageContaining("POSITION_TRIMMED");

@@ -33,6 +33,7 @@ class PastExpiryTimeScenarioTest {
   private static final Key PRESALE = Key.of("presale", "event");
   private static final Key TICKET = Key.of("ticket", "number");
   private static final Duration MAX_LATENESS = Duration.ofMillis(400);
+  private static final Duration CLOCK_ERROR = Duration.ofSeconds(50);
 
   @AutoClose
   private final SimulatedCluster cluster =
@@ -149,13 +150,24 @@ class PastExpiryTimeScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"storage-0", "storage-1", "storage-2"})
+  void expiresHoldOnTimeAfterClocksAreSetBack(String storageId) {
+    checkHoldAfterClocksAreSetBack(List.of(storageId), MAX_LATENESS);
+  }
+
+  /** Log time stays ahead until the clocks reach it, unless an operator resets it. */
   @Test
-  void expiresHoldOnTimeAfterClocksAreSetBack() {
-    setLayoutClockErrors(Duration.ofSeconds(50));
+  void expiresHoldLateByAtMostTheErrorAfterAllClocksAreSetBack() {
+    checkHoldAfterClocksAreSetBack(List.of("storage-0", "storage-1", "storage-2"), CLOCK_ERROR);
+  }
+
+  private void checkHoldAfterClocksAreSetBack(List<String> storageIds, Duration maxLateness) {
+    setClockErrors(storageIds, CLOCK_ERROR);
     cluster.runFor(Duration.ofSeconds(1));
     commitWrites(writes -> writes.put(TICKET, new byte[1]));
     cluster.runFor(Duration.ofSeconds(1));
-    setLayoutClockErrors(Duration.ZERO);
+    setClockErrors(storageIds, Duration.ZERO);
     cluster.runFor(Duration.ofMillis(300));
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(2)));
     cluster.runFor(Duration.ofMillis(10));
@@ -163,12 +175,14 @@ class PastExpiryTimeScenarioTest {
     cluster.runFor(Duration.ofMillis(1900));
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(PRESALE))).value())
         .isPresent();
-    cluster.runFor(MAX_LATENESS);
+    cluster.runFor(maxLateness);
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(PRESALE))).value())
         .isEmpty();
   }
 
-  private void setLayoutClockErrors(Duration error) {
+  /** Also sets the clocks of all layout servers. */
+  private void setClockErrors(List<String> storageIds, Duration error) {
+    storageIds.forEach(nodeId -> cluster.getNode(nodeId).getHost().setWallClockError(error));
     cluster.getNodes(Role.LAYOUT).forEach(node -> node.getHost().setWallClockError(error));
   }
 

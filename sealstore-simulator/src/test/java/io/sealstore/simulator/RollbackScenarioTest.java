@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.simulator.runtime.SimulationFailure;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More than f disks of a stripe are old copies or declared lost. */
 class RollbackScenarioTest {
@@ -39,6 +41,19 @@ class RollbackScenarioTest {
         .forEach(SimulatedNode::kill);
     cluster.getNodes(Role.LAYOUT).forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertRefusal();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "joint-rollback: no process and no disk is left that has seen the commits",
+      withExceptions = SimulationFailure.class)
+  void refusesJointRollbackAfterStopOfAllNodes() {
+    commitAndRollBack("storage-0", "storage-1", "storage-2");
+    cluster.getNodes().forEach(SimulatedNode::kill);
 
     cluster.getNodes().forEach(SimulatedNode::start);
 

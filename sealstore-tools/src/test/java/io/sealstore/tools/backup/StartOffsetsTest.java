@@ -71,6 +71,18 @@ class StartOffsetsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "operator-restore-clock-reuses-positions",
+      withExceptions = AssertionError.class)
+  void startsAboveEarlierRestoreIfClocksOfNewClusterAreBehind() throws IOException {
+    Instant firstRestoreTime = NOW.plus(DAY);
+    long earlierEndOffset = chooseStartOffset(firstRestoreTime, NOW, 100) + PEAK_OFFSETS_PER_DAY;
+    Instant slowClockTime = firstRestoreTime.plus(DAY).minus(Duration.ofHours(25));
+
+    assertThat(chooseStartOffset(slowClockTime, NOW, 100)).isGreaterThan(earlierEndOffset);
+  }
+
+  @Test
   void refusesTimeBeyondTheRangeOfOffsets() {
     assertThatThrownBy(() -> chooseStartOffset(NOW.plus(DAY.multipliedBy(41 * 365)), NOW, 100))
         .hasMessageContaining("clocks");
