@@ -10,6 +10,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
+import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.server.NodeSettings;
@@ -91,6 +92,42 @@ class ResetTimeScenarioTest extends ClockScenario {
     cluster.waitForResult(commit);
 
     assertExpiresOnTime();
+  }
+
+  @Test
+  void resetsAtReaderThatHasNotAppliedTheJump() {
+    MessageRule releases =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                sent -> sent.message() instanceof Release && sent.receiverId().equals("reader-0"));
+    jumpClocks(YEAR);
+
+    requestReset(Duration.ZERO);
+    cluster.runFor(Duration.ofMillis(20));
+    releases.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.getVerdictOracle().getModel().getTime().getMillis())
+        .isLessThanOrEqualTo(cluster.getSimulation().getWallClockMillis());
+  }
+
+  @Test
+  void abortsNoFirstHoldOfGatewayThatStartsAfterReset() {
+    jumpClocks(YEAR);
+    requestReset(Duration.ZERO);
+    cluster.runFor(Duration.ofSeconds(1));
+    long abortCount = countExpiryAborts();
+    cluster.getNodes(Role.GATEWAY).forEach(node -> restartNode(node.getId()));
+    client = cluster.connectClient().getApi();
+
+    commitHold();
+
+    assertThat(countExpiryAborts()).isEqualTo(abortCount);
+  }
+
+  private long countExpiryAborts() {
+    return cluster.getSimulation().getPathCounts().getOrDefault("oracle_expired_read_aborts", 0L);
   }
 
   private void assertHoldsExpireAfterReset() {

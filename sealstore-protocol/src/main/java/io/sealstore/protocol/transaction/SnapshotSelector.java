@@ -17,6 +17,8 @@ import io.sealstore.protocol.codec.Varint;
  * @param reservationId the reservation that the attempt holds, whose pin may cover records
  * @param changedSince 0, or an earlier snapshot. A read of keys then prefers the lowest snapshot
  *     that {@link Mode#AT_LEAST} allows and at which one of them has been written since.
+ * @param coversAllRecords whether no record of the snapshot may be overdue, also none that this
+ *     read omits. A later call that knows only the snapshot cannot check that.
  */
 public record SnapshotSelector(
     Mode mode,
@@ -25,7 +27,8 @@ public record SnapshotSelector(
     long callerPosition,
     @Varint long passedMillis,
     @Varint long reservationId,
-    @Since(value = 5, isIgnorable = true) @Varint long changedSince) {
+    @Since(value = 5, isIgnorable = true) @Varint long changedSince,
+    @Since(value = 6, isIgnorable = true) boolean coversAllRecords) {
   public SnapshotSelector(
       Mode mode,
       long position,
@@ -33,7 +36,7 @@ public record SnapshotSelector(
       long callerPosition,
       long passedMillis,
       long reservationId) {
-    this(mode, position, preferredPosition, callerPosition, passedMillis, reservationId, 0);
+    this(mode, position, preferredPosition, callerPosition, passedMillis, reservationId, 0, false);
   }
 
   public SnapshotSelector(Mode mode, long position, long preferredPosition, long callerPosition) {
@@ -62,7 +65,14 @@ public record SnapshotSelector(
   public static SnapshotSelector ofFirstChange(
       long snapshot, long position, long preferredPosition) {
     return new SnapshotSelector(
-        Mode.AT_LEAST, position, preferredPosition, 0, 0, Contention.NO_RESERVATION, snapshot);
+        Mode.AT_LEAST,
+        position,
+        preferredPosition,
+        0,
+        0,
+        Contention.NO_RESERVATION,
+        snapshot,
+        false);
   }
 
   public SnapshotSelector toExact(long snapshot) {
@@ -72,7 +82,26 @@ public record SnapshotSelector(
 
   public SnapshotSelector withAttempt(long newPassedMillis, long newReservationId) {
     return new SnapshotSelector(
-        mode, position, preferredPosition, callerPosition, newPassedMillis, newReservationId);
+        mode,
+        position,
+        preferredPosition,
+        callerPosition,
+        newPassedMillis,
+        newReservationId,
+        0,
+        coversAllRecords);
+  }
+
+  public SnapshotSelector withCoverage(boolean newCoversAllRecords) {
+    return new SnapshotSelector(
+        mode,
+        position,
+        preferredPosition,
+        callerPosition,
+        passedMillis,
+        reservationId,
+        changedSince,
+        newCoversAllRecords);
   }
 
   /** Returns a selector that needs no barrier, and also includes {@code barrierSnapshot}. */

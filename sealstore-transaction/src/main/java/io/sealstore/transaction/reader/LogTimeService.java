@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.AdminMessage.ImportTimeRequest;
 import io.sealstore.protocol.message.AdminMessage.ResetTimeReply;
 import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.checkpoint.ConfirmingAppender;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.TimeHistory;
@@ -49,11 +50,34 @@ final class LogTimeService {
   }
 
   private void handleReset(Peer sender, ResetTimeRequest request) {
-    long requestId = request.requestId();
+    long deadlineNanos = context.environment().getNanoTime() + Timing.READ_TIMEOUT_NANOS;
+    var _ =
+        barrier.requestBarrier(
+            offset -> resetAfterOffset(sender, request, offset, deadlineNanos),
+            () -> sender.send(new AdminFailure(request.requestId(), "the read barrier timed out")));
+  }
+
+  /** Before {@code offset}, this reader's log time may not show the jump of the clocks. */
+  private void resetAfterOffset(
+      Peer sender, ResetTimeRequest request, long offset, long deadlineNanos) {
     if (!context.health().isReaderServing) {
-      sender.send(new AdminFailure(requestId, "the reader is not serving"));
-      return;
+      sender.send(new AdminFailure(request.requestId(), "the reader is not serving"));
+    } else if (state.get().getAppliedOffset() >= offset) {
+      resetIfAhead(sender, request);
+    } else if (context.environment().getNanoTime() >= deadlineNanos) {
+      sender.send(
+          new AdminFailure(request.requestId(), "the reader has not reached offset=" + offset));
+    } else {
+      context
+          .environment()
+          .schedule(
+              Timing.FAST_TICK_NANOS,
+              () -> resetAfterOffset(sender, request, offset, deadlineNanos));
     }
+  }
+
+  private void resetIfAhead(Peer sender, ResetTimeRequest request) {
+    long requestId = request.requestId();
     long logMillis = state.get().getReplayer().getLogTime().millis();
     long appliedOffset = state.get().getAppliedOffset();
     var _ =

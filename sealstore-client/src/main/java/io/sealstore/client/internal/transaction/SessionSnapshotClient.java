@@ -106,6 +106,7 @@ public final class SessionSnapshotClient implements SnapshotClient {
       SnapshotPolicy policy,
       Supplier<CompletableFuture<T>> read) {
     if (snapshot == null) {
+      policy.coverAllRecords();
       return read.get();
     }
     long offset = Position.getOffset(snapshot.position().value());

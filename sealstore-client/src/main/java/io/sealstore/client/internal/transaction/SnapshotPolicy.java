@@ -28,6 +28,7 @@ final class SnapshotPolicy {
   /** Whether {@link #minimumPosition} includes a barrier taken during this transaction. */
   private boolean hasBarrier;
 
+  private boolean coversAllRecords;
   private long reservationId = Contention.NO_RESERVATION;
 
   SnapshotPolicy(Session session, TransactionOptions options) {
@@ -53,6 +54,11 @@ final class SnapshotPolicy {
     return fixedSnapshot == RecentPosition.NO_POSITION ? minimumPosition : fixedSnapshot;
   }
 
+  /** Selects a snapshot without any overdue record, because other calls will read at it. */
+  void coverAllRecords() {
+    coversAllRecords = !allowsStaleReads;
+  }
+
   long getPassedMillis() {
     return passedMillis;
   }
@@ -69,10 +75,11 @@ final class SnapshotPolicy {
       needsBarrier = true;
     }
     return new SnapshotSelector(
-        needsBarrier ? Mode.FRESH : Mode.AT_LEAST,
-        Math.max(minimumPosition, session.getKnownPosition()),
-        preferredPosition,
-        callerPosition);
+            needsBarrier ? Mode.FRESH : Mode.AT_LEAST,
+            Math.max(minimumPosition, session.getKnownPosition()),
+            preferredPosition,
+            callerPosition)
+        .withCoverage(coversAllRecords);
   }
 
   /** Records the snapshot that the last selector has led to. */

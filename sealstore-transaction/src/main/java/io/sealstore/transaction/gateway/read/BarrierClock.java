@@ -130,11 +130,20 @@ public final class BarrierClock {
     checkNanos = startNanos;
     checkWallClockMillis = environment.getEventWallClockMillis();
     if (idlePeriod.pollDue() || hasPaused()) {
-      barrier.requestBarrier(_ -> finishRound(startNanos), /* onTimeout= */ () -> {});
+      requestRound(startNanos);
     }
   }
 
-  private void finishRound(long startNanos) {
+  private void requestRound(long startNanos) {
+    barrier.requestBarrier(offset -> finishRound(startNanos, offset), /* onTimeout= */ () -> {});
+  }
+
+  private void finishRound(long startNanos, long releasedOffset) {
+    // A gateway's first round names no offset, so replay ignores its stamp after any reset.
+    if (barrier.getTime().offset() == 0 && releasedOffset > 0) {
+      requestRound(startNanos);
+      return;
+    }
     roundTime = barrier.getTime();
     roundStartNanos = startNanos;
     roundEndNanos = environment.getNanoTime();

@@ -205,10 +205,13 @@ public final class ReaderPool {
     return dueMillis;
   }
 
-  /** Returns a lower bound of all expiry times at {@code snapshot}, which is 0 without reports. */
+  /**
+   * Returns a lower bound of all expiry times at {@code snapshot}, which is 0 without reports. A
+   * later report does not count, because it omits the records that were purged meanwhile.
+   */
   long getDueMillisAt(long snapshot) {
     for (RemoteReader reader : chosenReaders) {
-      if (reader == null || !reader.isResponsive() || reader.dueSnapshot < snapshot) {
+      if (reader == null || !reader.isResponsive() || reader.dueSnapshot != snapshot) {
         return 0;
       }
     }

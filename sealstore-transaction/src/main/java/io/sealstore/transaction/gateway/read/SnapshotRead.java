@@ -12,6 +12,7 @@ import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.transaction.gateway.admission.RequestStage;
 import java.util.function.Consumer;
 
@@ -84,7 +85,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
   void handleReply(ClientMessage reply) {
     ReadTime time = getTime(reply).withPassedMillis(passedMillis);
     ClientMessage result = replaceTime(reply, time);
-    if (hasAwaitedTick || !time.isOverdue(time.validUntilMillis())) {
+    if (hasAwaitedTick || !time.isOverdue(findDueMillis(reply, time))) {
       onReply.accept(result);
       return;
     }
@@ -133,6 +134,19 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
     } else {
       sendRead(selector.toAtLeast(Math.max(barrierSnapshot, tickSnapshot)));
     }
+  }
+
+  /** Returns a lower bound of the expiry times that must not be overdue in {@code reply}. */
+  private long findDueMillis(ClientMessage reply, ReadTime time) {
+    long unreadMillis =
+        switch (reply) {
+          case ReadReply read when selector.coversAllRecords() ->
+              context.readers().getDueMillisAt(read.snapshot());
+          case ScanReply scan when selector.coversAllRecords() ->
+              context.readers().getDueMillisAt(scan.snapshot());
+          default -> Validity.NEVER;
+        };
+    return Math.min(time.validUntilMillis(), unreadMillis);
   }
 
   private static ReadTime getTime(ClientMessage reply) {
