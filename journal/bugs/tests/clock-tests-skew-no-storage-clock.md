@@ -11,4 +11,4 @@ and six expected failures had been replaced by tests with an added precondition.
 - `no-confirmation` now also skips the wait for more clocks, which had made it harmless. 4 of 70 seeds then show a stale read. `one-confirmation` and `comparison-of-one-shard` fail in over a third of the seeds.
 - The expected failures are back beside their successors, each with its exception.
 
-**Tests.** `ExpiryScenarioTest`, `PastExpiryTimeScenarioTest`, `ClusterTimeScenarioTest`, `RollbackScenarioTest`, `FormerLogClientScenarioTest`, `RepeatScenarioTest` and `StartOffsetsTest`.
+**Tests.** `ExpiryScenarioTest`, `PastExpiryTimeScenarioTest`, `ReplicaClockScenarioTest`, `RollbackScenarioTest`, `FormerLogClientScenarioTest`, `RequestWithoutIdScenarioTest` and `StartOffsetsTest`.

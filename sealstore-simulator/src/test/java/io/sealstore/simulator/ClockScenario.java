@@ -8,8 +8,11 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Transmission;
 import io.sealstore.transaction.format.BatchEntry;
@@ -28,6 +31,7 @@ abstract class ClockScenario {
   static final Key HOLD = Key.of("hold", "1");
   static final Duration TIME_TO_LIVE = Duration.ofSeconds(4);
   static final Duration MAX_LATENESS = Duration.ofMillis(500);
+  static final List<Role> LOG_ROLES = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
 
   final List<Long> commitTimeErrors = new ArrayList<>();
   SimulatedCluster cluster;
@@ -95,5 +99,39 @@ abstract class ClockScenario {
 
   boolean hasHold() {
     return cluster.waitForResult(client.runReadOnly(tx -> tx.get(HOLD))).value().isPresent();
+  }
+
+  void startThreeHosts() {
+    startNodes(
+        /* tolerance= */ 1,
+        List.of(
+            new Topology.Node("node-0", List.of(Role.values()), "node-0", 0),
+            new Topology.Node("node-1", LOG_ROLES, "node-1", 0),
+            new Topology.Node("node-2", LOG_ROLES, "node-2", 0)));
+  }
+
+  void startNodes(int tolerance, List<Topology.Node> nodes) {
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            ClusterSpec.of(tolerance, 1, 1, 0)
+                .withSettings(NodeSettings.DEFAULT)
+                .withTopology(new Topology("simulated", tolerance, 1, 1, nodes)));
+    cluster.getNetwork().observeSends(this::recordCommitTime);
+    client = cluster.connectClient().getApi();
+  }
+
+  /** With one gateway, the client cannot avoid the fault. */
+  void startCluster(int spareCount) {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, spareCount).withSettings(NodeSettings.DEFAULT);
+    Topology topology = spec.topology();
+    List<Topology.Node> nodes =
+        topology.nodes().stream().filter(node -> !node.id().equals("gateway-1")).toList();
+    cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withTopology(new Topology(topology.clusterId(), 1, 1, 1, nodes)));
+    cluster.getNetwork().observeSends(this::recordCommitTime);
+    client = cluster.connectClient().getApi();
+    cluster.runFor(Duration.ofSeconds(1));
   }
 }

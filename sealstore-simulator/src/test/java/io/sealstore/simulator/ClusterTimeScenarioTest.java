@@ -8,7 +8,6 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -19,13 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a commit time. */
 class ClusterTimeScenarioTest extends ClockScenario {
   private static final Duration CLOCK_ERROR = Duration.ofHours(1);
   private static final Duration OUTAGE = Duration.ofSeconds(5);
-  private static final List<Role> LOG_ROLES = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
 
   @Test
   void countsTimeToLiveOfSplitCommitFromItsRecord() {
@@ -145,53 +142,6 @@ class ClusterTimeScenarioTest extends ClockScenario {
 
     assertExpiresOnTime();
     assertCurrentCommitTimes();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, -1})
-  void ignoresLastReadingOfStoppedReplica(int sign) {
-    startCluster(/* spareCount= */ 1);
-    List<String> replicaIds = cluster.getLayout().stripes().getFirst().getNodeIds();
-    setClockError(replicaIds.get(2), CLOCK_ERROR.multipliedBy(sign));
-    cluster.runFor(Duration.ofSeconds(1));
-    cluster.getNode(replicaIds.get(2)).kill();
-    cluster.runFor(OUTAGE);
-    setClockError(replicaIds.get(1), CLOCK_ERROR.multipliedBy(sign));
-    cluster.runFor(Duration.ofSeconds(1));
-    commitHold();
-
-    assertExpiresOnTime();
-    assertCurrentCommitTimes();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, -1})
-  void reportsLatenessThatCutLinkAllowsAndBoundsItByClockError(int sign) {
-    startCluster(/* spareCount= */ 0);
-    Duration error = Duration.ofSeconds(5);
-    setClockError("storage-0", error.multipliedBy(sign));
-    var _ = cluster.getNetwork().blockLinks(List.of("gateway-0"), List.of("storage-2"));
-    cluster.runFor(Duration.ofSeconds(1));
-    commitHold();
-
-    assertExpiresWithin(MAX_LATENESS.plus(error));
-    assertThat(cluster.fetchStatus().orElseThrow().problems())
-        .anyMatch(problem -> problem.cause().contains("expiry can be late"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "confirmation-by-two-disagreeing-clocks",
-      withExceptions = AssertionError.class)
-  void keepsTimeOnThreeHostsWithOneDownAndOneWrongClock() {
-    startThreeHosts();
-    setClockError("node-1", CLOCK_ERROR);
-    cluster.runFor(Duration.ofSeconds(1));
-    cluster.getNode("node-2").kill();
-    cluster.runFor(OUTAGE);
-    commitHold();
-
-    assertExpiresOnTime();
   }
 
   /** Nothing shows which of the two clocks is right, so the hold is late by the error at most. */
@@ -473,26 +423,6 @@ class ClusterTimeScenarioTest extends ClockScenario {
     startNodes(tolerance, nodes);
   }
 
-  private void startThreeHosts() {
-    startNodes(
-        /* tolerance= */ 1,
-        List.of(
-            new Topology.Node("node-0", List.of(Role.values()), "node-0", 0),
-            new Topology.Node("node-1", LOG_ROLES, "node-1", 0),
-            new Topology.Node("node-2", LOG_ROLES, "node-2", 0)));
-  }
-
-  private void startNodes(int tolerance, List<Topology.Node> nodes) {
-    cluster =
-        SimulatedCluster.startCluster(
-            1,
-            ClusterSpec.of(tolerance, 1, 1, 0)
-                .withSettings(NodeSettings.DEFAULT)
-                .withTopology(new Topology("simulated", tolerance, 1, 1, nodes)));
-    cluster.getNetwork().observeSends(this::recordCommitTime);
-    client = cluster.connectClient().getApi();
-  }
-
   @Test
   void countsNoSpareAmongTheClocks() {
     startCluster(/* spareCount= */ 1);
@@ -516,29 +446,6 @@ class ClusterTimeScenarioTest extends ClockScenario {
 
     assertExpiresOnTime();
     assertThat(cluster.getLayout().layoutServers().members()).hasSize(3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, -1})
-  void followsNoMajorityOfWrongClocksAmongThreeRunningReplicasOfFive(int sign) {
-    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(2, 1, 1, 0));
-    client = cluster.connectClient().getApi();
-    List.of("storage-0", "storage-1")
-        .forEach(nodeId -> setClockError(nodeId, CLOCK_ERROR.multipliedBy(sign)));
-    commitHold();
-    List<String> pausedIds = List.of("storage-3", "storage-4");
-    pausedIds.forEach(nodeId -> cluster.getNode(nodeId).pause());
-
-    cluster.runFor(TIME_TO_LIVE.minusMillis(100));
-    assertThat(hasHold()).isTrue();
-    assertThat(cluster.getLayout().stripes().getFirst().members()).hasSize(3);
-    if (sign < 0) {
-      // Two slow clocks of three stop log time until the others return.
-      pausedIds.forEach(nodeId -> cluster.getNode(nodeId).resume());
-      cluster.pollUntil("the repair", cluster::isFullyReplicated);
-    }
-    cluster.runFor(MAX_LATENESS);
-    assertThat(hasHold()).isFalse();
   }
 
   @Test
@@ -612,19 +519,5 @@ class ClusterTimeScenarioTest extends ClockScenario {
         SimulatedCluster.startCluster(
             1, spec.withTopology(new Topology(spec.topology().clusterId(), 0, 1, 1, nodes)));
     client = cluster.connectClient().getApi();
-  }
-
-  /** With one gateway, the client cannot avoid the fault. */
-  private void startCluster(int spareCount) {
-    ClusterSpec spec = ClusterSpec.of(1, 1, 1, spareCount).withSettings(NodeSettings.DEFAULT);
-    Topology topology = spec.topology();
-    List<Topology.Node> nodes =
-        topology.nodes().stream().filter(node -> !node.id().equals("gateway-1")).toList();
-    cluster =
-        SimulatedCluster.startCluster(
-            1, spec.withTopology(new Topology(topology.clusterId(), 1, 1, 1, nodes)));
-    cluster.getNetwork().observeSends(this::recordCommitTime);
-    client = cluster.connectClient().getApi();
-    cluster.runFor(Duration.ofSeconds(1));
   }
 }

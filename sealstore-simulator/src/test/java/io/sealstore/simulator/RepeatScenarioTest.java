@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat of an idempotency key commits nothing, in a client that lacks the first call's id. */
 class RepeatScenarioTest {
@@ -274,16 +273,6 @@ class RepeatScenarioTest {
     String laterId = cluster.waitForResult(first.createTransactionId(OPTIONS));
 
     assertThat(sellWithId(laterId).kind()).isEqualTo(Kind.COMMITTED);
-  }
-
-  @Test
-  @ExpectedToFail(value = "request-without-identity", withExceptions = AssertionError.class)
-  void abortsRequestWithoutIdAfterRefusalThatWasNotStored() {
-    refuseCall(Refusal.CONDITION_FAILED);
-
-    // The HTTP service starts the call only when it reads the delayed request.
-    assertThat(awaitFailure(sellConditionally(first, OPTIONS)))
-        .isInstanceOf(NotAppliedException.class);
   }
 
   @Test
