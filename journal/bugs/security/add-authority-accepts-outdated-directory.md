@@ -1,6 +1,6 @@
 # add-authority-accepts-outdated-directory
 
-**Found by** an independent tester (a model) of the operator's tools. **Partly open.**
+**Found by** an independent tester (a model) of the operator's tools.
 
 **How it showed.** Without the current signing key, `add-authority` extended an outdated `ca.crt`. Distributing that locks clients out or revives revoked keys.
 
@@ -10,8 +10,11 @@
 
 **Cost.** Without a key, the command waits 5 s for a silent node, and each node sees one failed handshake.
 
-**Still open.** If no up-to-date node answers (add-authority-trusts-only-answering-node), nothing tells an outdated directory from a current one. A refusal would leave no remedy for a lost key and expired certificates, with which no node starts.
+**Left open at first.** If no up-to-date node answers (add-authority-trusts-only-answering-node), nothing tells an outdated directory from a current one. A refusal would leave no remedy for a lost key and expired certificates, with which no node starts.
 With an `authority.pem`, no node was asked. We first assumed that only an outdated key matches an outdated file. Two later testers (models) showed that the current one matches the file from before step 3 too
 (add-authority-with-current-key-revives-revoked-key). So the nodes are now asked with a key too. Their authorities must then be the first ones of the file, which accepts a repeat of step 1 before `ca.crt` is copied, but no retired authority.
 
-**Tests.** `SecureClusterTest.addsNoAuthorityToTrustFileThatNodesDoNotUse`. `CredentialIssuerTest.addsNoAuthorityToOutdatedDirectoryWithoutSigningKey` is expected to fail.
+**Second fix.** The command needs answers from more than half of the permanent nodes. For a cluster that cannot start, `--replace` writes a `ca.crt` with only the new authority, which can revive no key. It refuses while a node answers.
+So step 1 no longer runs on a host that reaches no node. An outdated file still passes if all nodes that answer, and thus most nodes, have missed the same step.
+
+**Tests.** `SecureClusterTest.addsNoAuthorityToTrustFileThatNodesDoNotUse`, `CredentialIssuerTest.addsNoAuthorityToOutdatedDirectoryWithoutSigningKey`.

@@ -45,8 +45,7 @@ final class AccessCommand {
     String name;
 
     /** The cluster has no list of identities, and a certificate may be on another machine. */
-    SettingsAdmin.Change updateRule(SettingsAdmin admin, UnaryOperator<IdentityRule> update)
-        throws InterruptedException {
+    SettingsAdmin.Change updateRule(SettingsAdmin admin, UnaryOperator<IdentityRule> update) {
       SettingsAdmin.Change change = admin.updateRule(name, update);
       if (!hasLocalCertificate()) {
         System.err.printf(
@@ -87,7 +86,7 @@ final class AccessCommand {
     String access;
 
     @Override
-    SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
+    SettingsAdmin.Change changeSettings(SettingsAdmin admin) {
       Access level = Access.parseAccess(access);
       return updateRule(admin, rule -> rule.addGrant(pattern, level));
     }
@@ -99,7 +98,7 @@ final class AccessCommand {
     @Nullable String pattern;
 
     @Override
-    SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
+    SettingsAdmin.Change changeSettings(SettingsAdmin admin) {
       return updateRule(
           admin, rule -> pattern == null ? rule.revokeAccess() : rule.removeGrant(pattern));
     }
@@ -119,7 +118,7 @@ final class AccessCommand {
     }
 
     @Override
-    SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
+    SettingsAdmin.Change changeSettings(SettingsAdmin admin) {
       if (!limit.isRemoved && limit.requestsPerSecond <= 0) {
         throw new IllegalArgumentException("rate=" + limit.requestsPerSecond + " is not positive");
       }

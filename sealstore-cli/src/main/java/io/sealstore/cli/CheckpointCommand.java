@@ -63,7 +63,9 @@ final class CheckpointCommand implements Callable<Integer> {
               "holdingFeeds",
               result.feedNames()),
           text);
-      return report.hasUntrimmedReplica() ? UNTRIMMED_REPLICA_EXIT_CODE : ExitCode.OK;
+      return report.hasUntrimmedReplica() || (shouldErase && report.hasUntrimmedStandby())
+          ? UNTRIMMED_REPLICA_EXIT_CODE
+          : ExitCode.OK;
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.sealstore.cli;
 
-import io.sealstore.client.config.ClusterConfig;
-import io.sealstore.tools.security.CredentialIssuer;
+import io.sealstore.tools.security.AuthorityRotation;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -33,12 +33,13 @@ final class CredentialsCommand {
     @Mixin ClusterFileOption config;
     @Mixin OutputOption output;
 
-    abstract List<Path> writeFiles(CredentialIssuer issuer) throws IOException;
+    abstract List<Path> writeFiles(AuthorityRotation rotation)
+        throws IOException, InterruptedException;
 
     @Override
-    public final Integer call() throws IOException {
-      var issuer = new CredentialIssuer(config.clusterFile, ClusterConfig.load(config.clusterFile));
-      List<String> files = writeFiles(issuer).stream().map(Path::toString).toList();
+    public final Integer call() throws IOException, InterruptedException {
+      var rotation = new AuthorityRotation(config.clusterFile, System.err::println);
+      List<String> files = writeFiles(rotation).stream().map(Path::toString).toList();
       output.printResult(
           Map.of("files", files),
           "Copy these files to the machines that use them:\n  " + String.join("\n  ", files));
@@ -58,9 +59,11 @@ final class CredentialsCommand {
     @Nullable String access;
 
     @Override
-    List<Path> writeFiles(CredentialIssuer issuer) throws IOException {
+    List<Path> writeFiles(AuthorityRotation rotation) throws IOException, InterruptedException {
       return List.of(
-          issuer.issueCredentials(name, access == null ? Access.NODE : Access.parseAccess(access)));
+          rotation
+              .getIssuer()
+              .issueCredentials(name, access == null ? Access.NODE : Access.parseAccess(access)));
     }
   }
 
@@ -70,9 +73,9 @@ final class CredentialsCommand {
     @Nullable List<String> names;
 
     @Override
-    List<Path> writeFiles(CredentialIssuer issuer) throws IOException {
-      return issuer.renewCredentials(
-          names == null ? issuer.listRenewableNames(System.err::println) : names);
+    List<Path> writeFiles(AuthorityRotation rotation) throws IOException, InterruptedException {
+      return rotation.renewCredentials(
+          names == null ? rotation.getIssuer().listRenewableNames(System.err::println) : names);
     }
   }
 
@@ -80,18 +83,36 @@ final class CredentialsCommand {
       name = "add-authority",
       description = "Create an authority that signs from now on. The earlier ones stay trusted.")
   static final class AddAuthority extends Subcommand {
+    @ArgGroup Source source = new Source();
+
+    static final class Source {
+      @Option(
+          names = "--authority-of",
+          paramLabel = "FILE",
+          description = "Add the one that the other cluster of a pair has just added.")
+      @Nullable Path otherClusterFile;
+
+      @Option(
+          names = "--replace",
+          description = "For a cluster that cannot start: trust no earlier authority.")
+      boolean isReplacement;
+    }
+
     @Override
-    List<Path> writeFiles(CredentialIssuer issuer) throws IOException {
-      issuer.checkTrustFile();
-      return List.of(issuer.addAuthority());
+    List<Path> writeFiles(AuthorityRotation rotation) throws IOException, InterruptedException {
+      if (source.otherClusterFile != null) {
+        return List.of(rotation.addAuthorityOf(source.otherClusterFile));
+      }
+      return List.of(
+          source.isReplacement ? rotation.replaceAuthorities() : rotation.addAuthority());
     }
   }
 
   @Command(name = "retire-authorities", description = "Trust only the newest authority.")
   static final class RetireAuthorities extends Subcommand {
     @Override
-    List<Path> writeFiles(CredentialIssuer issuer) throws IOException {
-      return List.of(issuer.retireAuthorities());
+    List<Path> writeFiles(AuthorityRotation rotation) throws IOException, InterruptedException {
+      return List.of(rotation.retireAuthorities());
     }
   }
 }

@@ -12,10 +12,10 @@ abstract class SettingsCommand implements Callable<Integer> {
   @Mixin ConfigOption config;
   @Mixin OutputOption output;
 
-  abstract SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException;
+  abstract SettingsAdmin.Change changeSettings(SettingsAdmin admin);
 
   @Override
-  public final Integer call() throws InterruptedException {
+  public final Integer call() {
     try (var admin = new SettingsAdmin(config.loadClientConfig(Access.ADMIN))) {
       SettingsAdmin.Change change = changeSettings(admin);
       List<String> nodeIds = change.unconfirmedNodes();
@@ -23,9 +23,10 @@ abstract class SettingsCommand implements Callable<Integer> {
           change,
           nodeIds.isEmpty()
               ? "Every node applies the change."
-              : "The change is stored. The nodes "
+              : "The change is stored, but the nodes "
                   + nodeIds
-                  + " apply it when they reach a gateway.");
+                  + " have not confirmed it. Until they reach the log, those that run can answer"
+                  + " stale reads and administrators under the previous settings.");
     }
     return ExitCode.OK;
   }

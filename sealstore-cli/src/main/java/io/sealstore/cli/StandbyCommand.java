@@ -153,7 +153,11 @@ final class StandbyCommand {
             "It was last heard %d ms earlier, at position %d."
                 .formatted(loss.silenceMillis(), loss.primaryPosition()));
       }
-      return lines.add("If it returns, save them with 'sealstore standby export-lost'.").toString();
+      return lines
+          .add(
+              "That includes revocations and other settings; check them with 'sealstore access list'.")
+          .add("If it returns, save them with 'sealstore standby export-lost'.")
+          .toString();
     }
   }
 
@@ -200,7 +204,11 @@ final class StandbyCommand {
       output.printResult(
           result,
           "Exported %d transactions above position %d to %s."
-              .formatted(result.transactionCount(), result.afterPosition(), file));
+                  .formatted(result.transactionCount(), result.afterPosition(), file)
+              + (result.differingSettings().isEmpty()
+                  ? ""
+                  : "\nThese settings differ. Repeat each lost change at the new primary:\n  "
+                      + String.join("\n  ", result.differingSettings())));
       return ExitCode.OK;
     }
   }

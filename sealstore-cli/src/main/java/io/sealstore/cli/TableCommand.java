@@ -92,7 +92,7 @@ final class TableCommand {
     }
 
     @Override
-    SettingsAdmin.Change changeSettings(SettingsAdmin admin) throws InterruptedException {
+    SettingsAdmin.Change changeSettings(SettingsAdmin admin) {
       return admin.updateQuota(pattern, limit.quotaBytes);
     }
   }
@@ -106,7 +106,7 @@ final class TableCommand {
     String table;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() {
       try (var admin = new SettingsAdmin(config.loadClientConfig(Access.ADMIN))) {
         long deletedCount = admin.dropTable(table);
         output.printResult(

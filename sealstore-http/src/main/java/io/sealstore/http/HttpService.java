@@ -27,12 +27,14 @@ import io.sealstore.transport.AdminClient;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * incarnations.
  */
 public final class HttpService implements AutoCloseable {
+  private record ConnectionKey(EventLoop eventLoop, @Nullable Identity delegator) {}
+
   /** More threads would saturate the gateway's own. */
   private static final int MAX_THREAD_COUNT = 8;
 
@@ -58,8 +62,7 @@ public final class HttpService implements AutoCloseable {
   private final SharedSettings settings;
   private final NodeConfig node;
   private final DeletionBudget deletions;
-  private final IdentityHashMap<EventLoop, AsyncSealstoreClient> clientsByEventLoop =
-      new IdentityHashMap<>();
+  private final Map<ConnectionKey, AsyncSealstoreClient> clientsByKey = new HashMap<>();
   private @Nullable AdminClient admin;
   private final List<Channel> serverChannels = new ArrayList<>();
 
@@ -177,7 +180,7 @@ public final class HttpService implements AutoCloseable {
   private synchronized ClientConnection openConnection(
       EventLoop eventLoop, ClientConfig config, ClusterAddresses addresses) {
     List<Long> logIds =
-        clientsByEventLoop.values().stream()
+        clientsByKey.values().stream()
             .map(AsyncSealstoreClient::getLogId)
             .filter(id -> id != LogIds.NONE)
             .distinct()
@@ -185,9 +188,8 @@ public final class HttpService implements AutoCloseable {
     long logId = logIds.size() == 1 ? logIds.getFirst() : LogIds.NONE;
     var connection =
         ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id(), logId);
-    if (addresses.delegator() == null || !clientsByEventLoop.containsKey(eventLoop)) {
-      clientsByEventLoop.put(eventLoop, connection.createClient());
-    }
+    clientsByKey.put(
+        new ConnectionKey(eventLoop, addresses.delegator()), connection.createClient());
     return connection;
   }
 

@@ -8,6 +8,8 @@ import io.sealstore.client.config.NodeConfig;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
+import io.sealstore.protocol.message.AdminMessage.NodeListReply;
+import io.sealstore.protocol.message.AdminMessage.NodeListRequest;
 import io.sealstore.protocol.message.AdminMessage.ReloadRequest;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.NetworkHost;
@@ -52,6 +54,12 @@ final class ConfigReloader {
         .environment()
         .addMessageHandler(
             ReloadRequest.class, (sender, request) -> startReload(host, context, sender, request));
+    context
+        .environment()
+        .addMessageHandler(
+            NodeListRequest.class,
+            (sender, request) ->
+                sender.send(new NodeListReply(request.requestId(), getCluster().listAddresses())));
   }
 
   private void startReload(

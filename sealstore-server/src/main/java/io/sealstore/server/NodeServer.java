@@ -354,7 +354,7 @@ public final class NodeServer {
     context.health().loopCpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
     reloader.attachTo(host, context);
     roleStarter.accept(context, disk);
-    AccessGuard.attachTo(host, context, httpSettings::setSettings);
+    AccessGuard.attachTo(host, context, disk, httpSettings::setSettings);
     environment.addMessageHandler(
         RestartRequest.class,
         (sender, request) -> {

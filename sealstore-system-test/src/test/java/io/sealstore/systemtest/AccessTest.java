@@ -2,7 +2,6 @@ package io.sealstore.systemtest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -23,6 +22,8 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.security.SettingsAdmin;
+import io.sealstore.transaction.replay.OmittedPositions;
+import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
 import io.sealstore.transport.security.Access;
@@ -280,6 +281,9 @@ class AccessTest {
     secure.runCommand("access revoke admin").assertFailure("cannot limit itself");
     try (SealstoreClient client = secure.connectClient("read-write")) {
       assertDenied(() -> runOperation(client, DEFAULT, tx -> tx.delete(ClusterSettings.KEY)));
+      for (Key name : List.of(RestoreFence.COUNTER_NAME, OmittedPositions.createCounterName(0))) {
+        assertDenied(() -> runOperation(client, DEFAULT, tx -> tx.addToCounter(name, -1, -1)));
+      }
     }
 
     assertThat(secure.runCommand("access list --json").assertSuccess()).isEqualTo(settings);
@@ -328,11 +332,8 @@ class AccessTest {
                   "delayed",
                   rule -> {
                     if (isFirstAttempt.getAndSet(false)) {
-                      assertThatNoException()
-                          .isThrownBy(() -> {
-                            other.updateRule("delayed", grant);
-                            other.updateRule("delayed", IdentityRule::revokeAccess);
-                          });
+                      other.updateRule("delayed", grant);
+                      other.updateRule("delayed", IdentityRule::revokeAccess);
                     }
                     return grant.apply(rule);
                   }))

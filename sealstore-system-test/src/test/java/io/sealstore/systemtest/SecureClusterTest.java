@@ -205,9 +205,15 @@ class SecureClusterTest {
           .assertFailure("copy ca.crt from a node");
       Files.writeString(trustFile, currentAuthorities);
 
+      runCommand("credentials", "add-authority", "--replace", "--config", clusterFile)
+          .assertFailure("are running");
+
       target.killNodes();
       Files.delete(copyDirectory.resolve("authority.pem"));
-      runCommand("credentials", "add-authority", "--config", clusterFile).assertSuccess();
+      runCommand("credentials", "add-authority", "--config", clusterFile)
+          .assertFailure("may be outdated");
+      runCommand("credentials", "add-authority", "--replace", "--config", clusterFile)
+          .assertSuccess();
     }
   }
 

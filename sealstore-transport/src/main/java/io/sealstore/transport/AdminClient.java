@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.FileMessage.Inventory;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.SettingsReply;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
@@ -82,6 +83,8 @@ public final class AdminClient implements AutoCloseable {
         FileData.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addMessageHandler(
         Inventory.class, (unused, reply) -> completeCall(reply.requestId(), reply));
+    environment.addMessageHandler(
+        SettingsReply.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.setLogMismatchHandler((sender, senderLogId, reply) -> {
       lastLogId = senderLogId;

@@ -150,8 +150,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   /** Closes the accepted connections whose identity is selected. */
   public void disconnectIdentities(Predicate<Identity> isSelected) {
     for (InboundPeer peer : inboundPeers.listPeers()) {
-      Identity identity = peer.getIdentity();
-      if (identity != null && isSelected.test(identity)) {
+      if (peer.matchesIdentity(isSelected)) {
         peer.disconnect();
       }
     }

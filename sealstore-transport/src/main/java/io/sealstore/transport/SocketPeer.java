@@ -25,6 +25,7 @@ import io.sealstore.transport.security.Identity;
 import io.sealstore.transport.security.MessageGuard;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,9 @@ abstract class SocketPeer implements Peer {
 
   /** Who the other end is; null before it is known, and on a connection without TLS. */
   private @Nullable Identity identity;
+
+  /** The identity before any {@link Delegation}. */
+  private @Nullable Identity certificateIdentity;
 
   /** A copy of the identity's, which saves a cache miss per message. */
   private @Nullable Access access;
@@ -196,8 +200,13 @@ abstract class SocketPeer implements Peer {
       throws HandshakeException {
     checkCertificate(remoteIdentity);
     requireNonNull(host.trustMonitor).addPeer(this, certificate);
-    identity = host.inboundPeers.internIdentity(remoteIdentity);
-    access = remoteIdentity.access();
+    certificateIdentity =
+        host.inboundPeers.internIdentity(
+            this instanceof InboundPeer
+                ? host.guard.resolveIdentity(remoteIdentity)
+                : remoteIdentity);
+    identity = certificateIdentity;
+    access = identity.access();
   }
 
   /** Called once the other end's preamble has been accepted. */
@@ -227,8 +236,10 @@ abstract class SocketPeer implements Peer {
     return version;
   }
 
-  final @Nullable Identity getIdentity() {
-    return identity;
+  /** Tests the identity of the certificate, and the one for which the connection acts. */
+  final boolean matchesIdentity(Predicate<Identity> isSelected) {
+    return identity != null
+        && (isSelected.test(identity) || isSelected.test(requireNonNull(certificateIdentity)));
   }
 
   /** Every message from the network, request or reply, is authorized here. */

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.NodeAddress;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -225,6 +226,16 @@ public record ClusterConfig(
     var addresses = new LinkedHashMap<String, InetSocketAddress>();
     nodes.forEach(node -> addresses.put(node.id(), node.address().toSocketAddress()));
     return addresses;
+  }
+
+  /** Internal. */
+  public List<NodeAddress> listAddresses() {
+    return toTopology().nodes().stream()
+        .map(node -> {
+          Address address = getNode(node.id()).address();
+          return new NodeAddress(node.id(), address.host(), address.port(), node.isElastic());
+        })
+        .toList();
   }
 
   /** Rejects a {@code value} that cannot be the name of a cluster, a node or an identity. */

@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each identity that the settings limit its own connection to the gateway, which has only
- * that identity's permissions. So the gateway checks HTTP requests like all others, and no
- * identities with different grants share a client or a page of the change feed.
+ * Gives each identity its own connection to the gateway, which has only that identity's
+ * permissions. So the gateway checks HTTP requests like all others, also those that it receives
+ * again after a revocation, and no identities share a client or a page of the change feed.
  */
 public final class DelegatingRoutes {
   private final Function<@Nullable Identity, List<Route>> routeFactory;
@@ -22,7 +22,7 @@ public final class DelegatingRoutes {
     this.routeFactory = routeFactory;
   }
 
-  /** For one event loop. {@code routeFactory} gets null for the routes that all others share. */
+  /** For one event loop. {@code routeFactory} gets null in a cluster without TLS. */
   public static List<Route> createRoutes(Function<@Nullable Identity, List<Route>> routeFactory) {
     var delegating = new DelegatingRoutes(routeFactory);
     List<Route> sharedRoutes = routeFactory.apply(null);

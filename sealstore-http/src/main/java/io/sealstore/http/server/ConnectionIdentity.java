@@ -98,16 +98,12 @@ final class ConnectionIdentity {
     }
   }
 
-  /** Returns the client if the gateway must know it, because the settings limit it. */
+  /** Returns the client, as which the gateway must check its request, or null without TLS. */
   @Nullable Identity findDelegator() {
-    return identity == null
-            || (listener.settings.isKnown()
-                && listener.settings.getRule(identity).equals(IdentityRule.UNLIMITED))
-        ? null
-        : identity;
+    return identity == null ? null : identity.toClient();
   }
 
-  /** A stream may not be delegated, so its client must resume it under a changed rule. */
+  /** A stream has pages in memory, so its client must resume it under a changed rule. */
   private void applySettings() {
     SslHandler handler = channel.pipeline().get(SslHandler.class);
     if (handler == null || !handler.handshakeFuture().isSuccess()) {

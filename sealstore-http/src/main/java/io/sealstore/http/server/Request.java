@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A complete request.
  *
  * @param uri decodes each byte, escaped or not, as one character
- * @param delegator the client, if the gateway must apply the settings to it
+ * @param delegator the client, or null in a cluster without TLS
  */
 public record Request(
     QueryStringDecoder uri, HttpHeaders headers, ByteBuffer body, @Nullable Identity delegator) {

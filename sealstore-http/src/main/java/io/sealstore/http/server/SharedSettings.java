@@ -33,7 +33,7 @@ public final class SharedSettings {
   }
 
   IdentityRule getRule(Identity identity) {
-    return settings.getRule(identity);
+    return settings.getRule(identity.name());
   }
 
   /** Runs {@code listener} on the event loop of {@code channel} after each change. */

@@ -6,6 +6,7 @@ import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.NodeAddress;
 import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
@@ -167,6 +168,16 @@ public sealed interface AdminMessage extends Message {
   @WireId(230)
   @Since(5)
   record ReplicationRequest(long requestId, ReplicationChange change) implements AdminMessage {}
+
+  /** Asks any node for the nodes of its cluster file. */
+  @WireId(22)
+  @Since(6)
+  record NodeListRequest(long requestId) implements AdminMessage {}
+
+  /** All nodes, also the gateways that the layout of the other cluster of a pair omits. */
+  @WireId(23)
+  @Since(6)
+  record NodeListReply(long requestId, List<NodeAddress> nodes) implements AdminMessage {}
 
   /** Asks a layout server of a primary for the key that its new standby needs. */
   @WireId(231)

@@ -4,20 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
+import io.sealstore.protocol.message.FileMessage.ReadFile;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.SubscribeEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
-import io.sealstore.protocol.transaction.FeedKeys;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.transport.NetworkHost;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.AccessPolicy;
@@ -26,16 +37,18 @@ import io.sealstore.transport.security.Identity;
 import io.sealstore.transport.security.IdentityRule;
 import io.sealstore.transport.security.MessageGuard;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the {@link ClusterSettings} to every message of a client, before any role gets it. While
- * it does not know them, it serves no records. Only an administrator may then restore the cluster,
- * or replace invalid settings.
+ * it does not know them, it serves no records. Only an administrator whom the {@link StoredRules}
+ * admit may then repair or restore the cluster, or replace invalid settings.
  */
-public final class AccessGuard implements MessageGuard {
+public final class AccessGuard implements MessageGuard, SettingsPoller.Listener {
   /** An {@link IdentityRule}, prepared for the check of a message. */
   private record IdentityLimits(
       boolean isRevoked, @Nullable TableGrants grants, @Nullable RequestRate rate) {
@@ -50,15 +63,21 @@ public final class AccessGuard implements MessageGuard {
     }
   }
 
-  private static final byte[] SETTINGS_TABLE = ClusterSettings.KEY.getTable().getBytes(UTF_8);
+  private static final List<byte[]> CLIENT_SYSTEM_TABLES =
+      Stream.of(IdempotencyRecord.listPartitions().getFirst(), IdempotencyRecord.ABSENT_KEY)
+          .map(key -> key.getTable().getBytes(UTF_8))
+          .toList();
 
   /** Lets a revoked client that has reconnected receive its denial. */
   private static final long CLOSE_DELAY_NANOS = Timing.REFRESH_INTERVAL_NANOS;
 
   private final NetworkHost host;
+  private final NodeContext context;
   private final Environment environment;
   private final Consumer<@Nullable ClusterSettings> listener;
   private final SettingsPoller poller;
+  private final StoredRules storedRules;
+  private final StandbyCatchUp standbyCatchUp;
   private final AuditLog auditLog;
   private final TableQuotas tableQuotas;
   private final Metrics.Counter quotaRefusalCount;
@@ -68,11 +87,16 @@ public final class AccessGuard implements MessageGuard {
   private boolean isCloseScheduled;
 
   private AccessGuard(
-      NetworkHost host, NodeContext context, Consumer<@Nullable ClusterSettings> listener) {
+      NetworkHost host,
+      NodeContext context,
+      Disk disk,
+      Consumer<@Nullable ClusterSettings> listener) {
     this.host = host;
+    this.context = context;
     this.environment = context.environment();
     this.listener = listener;
-    this.poller = new SettingsPoller(context, this::applySettings);
+    this.storedRules = new StoredRules(context, disk);
+    this.standbyCatchUp = new StandbyCatchUp(context);
     this.auditLog = new AuditLog(environment);
     this.tableQuotas = new TableQuotas(context);
     this.quotaRefusalCount =
@@ -81,8 +105,22 @@ public final class AccessGuard implements MessageGuard {
             .getCounter(
                 "gateway_quota_refusals", "Requests refused for a table's or an identity's quota");
     environment.addShutdownHandler(() -> listener.accept(null));
-    if (host.usesTls()
-        && context.getTopology().getNode(environment.getSelf().nodeId()).hasRole(Role.GATEWAY)) {
+    this.poller = new SettingsPoller(context, this);
+    environment
+        .getMetrics()
+        .setGauge(
+            ClusterSettings.VERSION_METRIC,
+            "Position of the applied grants and quotas, 0 without any, or -1 until they are known"
+                + " and stored",
+            () ->
+                !host.usesTls() || storedRules.isDurable()
+                    ? poller.getVersion()
+                    : SettingsPoller.UNKNOWN_VERSION);
+    if (host.usesTls()) {
+      storedRules.loadRules(this::applyRules);
+      context.topologies().addListener(() -> host.disconnectIdentities(this::isLimitedFormerNode));
+    }
+    if (host.usesTls() && isGateway()) {
       environment
           .getMetrics()
           .setReadinessGauge("access", "The gateway knows the grants", () -> knowsSettings);
@@ -91,8 +129,17 @@ public final class AccessGuard implements MessageGuard {
 
   /** {@code listener} gets each change of the settings, and null when they become unknown. */
   public static void attachTo(
-      NetworkHost host, NodeContext context, Consumer<@Nullable ClusterSettings> listener) {
-    host.setGuard(new AccessGuard(host, context, listener));
+      NetworkHost host,
+      NodeContext context,
+      Disk disk,
+      Consumer<@Nullable ClusterSettings> listener) {
+    host.setGuard(new AccessGuard(host, context, disk, listener));
+  }
+
+  /** The certificate of a node that has been removed is subject to the rule of its name. */
+  @Override
+  public Identity resolveIdentity(Identity certificate) {
+    return isLimitedFormerNode(certificate) ? certificate.toClient() : certificate;
   }
 
   @Override
@@ -102,17 +149,20 @@ public final class AccessGuard implements MessageGuard {
     }
     Access required = AccessPolicy.getRequiredAccess(message.getClass());
     IdentityLimits limits = limitsByName.getOrDefault(identity.name(), IdentityLimits.NONE);
-    String denial = findDenial(sender, identity, limits, message, required);
+    String denial = findIdentityDenial(identity, limits, message, required);
+    if (denial == null) {
+      String unknownCause = findUnknownCause(identity, message, required);
+      if (unknownCause != null) {
+        return refuseUnknownSettings(sender, message instanceof ClientMessage, unknownCause);
+      }
+      denial = findGrantDenial(sender, identity, limits, message, required);
+    }
     if (denial != null) {
       auditLog.recordDenial(sender, identity.name(), message, denial);
       return MessageGuard.toDenial(denial);
     }
     if (required == Access.ADMIN) {
       auditLog.recordAction(sender, identity, message);
-    } else if (!knowsSettings
-        && needsGrant(message, required)
-        && !(identity.access() == Access.ADMIN && poller.hasReply())) {
-      return refuseUnknownSettings(sender);
     }
     RequestRate rate = limits.rate();
     if (rate != null
@@ -129,6 +179,43 @@ public final class AccessGuard implements MessageGuard {
     return checkTableQuotas(sender, identity.name(), message);
   }
 
+  /** Returns why the settings of this node are too uncertain for {@code message}, or null. */
+  private @Nullable String findUnknownCause(Identity identity, Message message, Access required) {
+    if (required == Access.ADMIN) {
+      boolean isKnown = storedRules.isLoaded() && !(returnsLog(message) && isNewStandby());
+      return isKnown ? null : poller.getUnknownCause();
+    }
+    if (!needsGrant(message, required)) {
+      return null;
+    }
+    if (!knowsSettings) {
+      boolean isRepair =
+          identity.access() == Access.ADMIN
+              && poller.awaitsAdministrator()
+              && storedRules.isLoaded();
+      return isRepair ? null : poller.getUnknownCause();
+    }
+    return poller.lease.isValid() || (isServedInOutage(message) && !poller.lease.isResuming())
+        ? null
+        : "no gateway has read them recently";
+  }
+
+  private static boolean returnsLog(Message message) {
+    return message instanceof ReadEntries
+        || message instanceof SubscribeEntries
+        || message instanceof ReadFile;
+  }
+
+  /** These need no barrier, without which a node cannot learn of a change. */
+  private static boolean isServedInOutage(Message message) {
+    return switch (message) {
+      case ReadRequest read -> read.selector().mode() != Mode.FRESH;
+      case ScanRequest scan -> scan.selector().mode() != Mode.FRESH;
+      case TableScanRequest scan -> scan.selector().mode() != Mode.FRESH;
+      default -> message instanceof ChangeRequest || !(message instanceof ClientMessage);
+    };
+  }
+
   private @Nullable Refusal checkTableQuotas(Peer sender, String name, Message message) {
     String excess = message instanceof CommitRequest commit ? tableQuotas.findExcess(commit) : null;
     return excess == null ? null : refuseExcess(sender, name, message, excess);
@@ -140,15 +227,19 @@ public final class AccessGuard implements MessageGuard {
     return new Refusal(0, Refusal.Reason.QUOTA_EXCEEDED, detail);
   }
 
-  private @Nullable String findDenial(
-      Peer sender, Identity identity, IdentityLimits limits, Message message, Access required) {
+  private @Nullable String findIdentityDenial(
+      Identity identity, IdentityLimits limits, Message message, Access required) {
     if (limits.isRevoked()) {
       scheduleClose();
       return DENIAL_PREFIX + "identity=" + identity.name() + " is revoked";
     }
-    if (!identity.access().includes(required)) {
-      return AccessPolicy.findDenial(identity, message.getClass());
-    }
+    return identity.access().includes(required)
+        ? null
+        : AccessPolicy.findDenial(identity, message.getClass());
+  }
+
+  private @Nullable String findGrantDenial(
+      Peer sender, Identity identity, IdentityLimits limits, Message message, Access required) {
     TableGrants grants = limits.grants();
     String missingGrant = grants == null ? null : grants.findMissingGrant(message, required);
     if (missingGrant == null
@@ -157,7 +248,7 @@ public final class AccessGuard implements MessageGuard {
       if (identity.access() == Access.ADMIN) {
         auditLog.recordSettingsWrite(sender, identity, commit.transaction(), settings);
       } else {
-        missingGrant = "access=admin to change the settings or the feeds";
+        missingGrant = "access=admin to write into a reserved table";
       }
     }
     return missingGrant == null
@@ -165,10 +256,17 @@ public final class AccessGuard implements MessageGuard {
         : DENIAL_PREFIX + "identity=" + identity.name() + " lacks " + missingGrant;
   }
 
+  /** A reserved table is administrative until it is listed here. */
   private static boolean isAdministrativeKey(byte[] bytes, int keyOffset) {
-    return Key.isInSystemTable(bytes, keyOffset)
-        && (Key.isInTable(bytes, keyOffset, SETTINGS_TABLE)
-            || FeedKeys.isFeedKey(bytes, keyOffset));
+    if (!Key.isInSystemTable(bytes, keyOffset)) {
+      return false;
+    }
+    for (byte[] table : CLIENT_SYSTEM_TABLES) {
+      if (Key.isInTable(bytes, keyOffset, table)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean needsGrant(Message message, Access required) {
@@ -178,31 +276,80 @@ public final class AccessGuard implements MessageGuard {
     };
   }
 
-  private Refusal refuseUnknownSettings(Peer sender) {
+  private Refusal refuseUnknownSettings(Peer sender, boolean isClientRequest, String cause) {
     // The weights in the reply to a ping let the client leave a gateway that is cut off.
-    host.execute(() -> environment.deliverMessage(sender, new Ping(0)));
+    if (isClientRequest) {
+      host.execute(() -> environment.deliverMessage(sender, new Ping(0)));
+    }
     return new Refusal(
-        0,
-        Refusal.Reason.UNAVAILABLE,
-        "the node does not know the grants: " + poller.getUnknownCause());
+        0, Refusal.Reason.UNAVAILABLE, "the node does not know the grants: " + cause);
   }
 
-  private void applySettings(@Nullable ClusterSettings newSettings) {
+  @Override
+  public void applySettings(@Nullable ClusterSettings newSettings) {
     knowsSettings = newSettings != null;
     if (newSettings != null) {
-      settings = newSettings;
-      tableQuotas.setSettings(settings);
-      limitsByName.clear();
-      long nowNanos = environment.getEventNanoTime();
-      settings
-          .rulesByName()
-          .forEach((name, rule) -> limitsByName.put(name, IdentityLimits.create(rule, nowNanos)));
-      // An administrator's subscription to the log continues without further messages.
-      host.disconnectIdentities(identity ->
-          settings.getRule(identity).isRevoked()
-              || (identity.access() == Access.ADMIN && settings.getRule(identity).hasGrants()));
+      tableQuotas.setSettings(newSettings);
+      applyRules(newSettings);
     }
     listener.accept(newSettings);
+  }
+
+  @Override
+  public void confirmSettings() {
+    if (host.usesTls()) {
+      storedRules.storeRules(settings);
+    }
+  }
+
+  /** The waiting requests were admitted under settings that may have changed since. */
+  @Override
+  public void handlePause() {
+    if (knowsSettings && isGateway()) {
+      host.disconnectIdentities(identity -> identity.access() != Access.NODE);
+    }
+  }
+
+  @Override
+  public boolean isLogComplete() {
+    return !host.usesTls() || !isNewStandby() || standbyCatchUp.pollCompletion();
+  }
+
+  private boolean isNewStandby() {
+    Layout layout = context.layouts().getLayout();
+    return layout.getReplication().mode() == Replication.Mode.STANDBY
+        && !storedRules.hasRulesOf(layout);
+  }
+
+  /**
+   * A request is checked when it arrives, but can wait for long. Closing its connection drops it
+   * before any further append or reply, and its client sends it again under the new rule.
+   */
+  private void applyRules(ClusterSettings newSettings) {
+    ClusterSettings previous = settings;
+    settings = newSettings;
+    limitsByName.clear();
+    long nowNanos = environment.getEventNanoTime();
+    settings
+        .rulesByName()
+        .forEach((name, rule) -> limitsByName.put(name, IdentityLimits.create(rule, nowNanos)));
+    host.disconnectIdentities(identity ->
+        identity.access() == Access.NODE
+            ? isLimitedFormerNode(identity)
+            : settings.getRule(identity.name()).isNarrowerThan(previous.getRule(identity.name())));
+  }
+
+  private boolean isLimitedFormerNode(Identity identity) {
+    String name = identity.name();
+    return identity.access() == Access.NODE
+        && limitsByName.containsKey(name)
+        && context.getTopology().nodes().stream().noneMatch(node -> node.id().equals(name))
+        && context.layouts().getLayout().getReplication().peer().nodes().stream()
+            .noneMatch(node -> node.id().equals(name));
+  }
+
+  private boolean isGateway() {
+    return context.getTopology().getNode(environment.getSelf().nodeId()).hasRole(Role.GATEWAY);
   }
 
   private void scheduleClose() {
@@ -212,7 +359,8 @@ public final class AccessGuard implements MessageGuard {
           CLOSE_DELAY_NANOS,
           () -> {
             isCloseScheduled = false;
-            host.disconnectIdentities(identity -> settings.getRule(identity).isRevoked());
+            host.disconnectIdentities(identity ->
+                identity.access() != Access.NODE && settings.getRule(identity.name()).isRevoked());
           });
     }
   }

@@ -3,6 +3,7 @@ package io.sealstore.server.access;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.SettingsReply;
 import io.sealstore.protocol.message.ReaderMessage.SettingsRequest;
@@ -10,7 +11,6 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.ClusterSettings;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,37 +23,55 @@ import org.slf4j.LoggerFactory;
 final class SettingsPoller {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsPoller.class);
   static final long INTERVAL_NANOS = 2 * Timing.RETRY_INTERVAL_NANOS;
-  private static final long UNKNOWN_VERSION = -1;
+  static final long UNKNOWN_VERSION = -1;
+
+  /** Gets the results of the polls. */
+  interface Listener {
+    /** Gets each change, and null when the settings become unknown. */
+    void applySettings(@Nullable ClusterSettings settings);
+
+    /** Follows each reply that shows the applied settings to be current. */
+    void confirmSettings();
+
+    /** Precedes the first poll after a pause that has outlasted the lease. */
+    void handlePause();
+
+    /** Returns false while the log may lack changes that were confirmed to an operator. */
+    boolean isLogComplete();
+  }
+
+  final SettingsLease lease;
 
   private final NodeContext context;
   private final Environment environment;
-  private final Consumer<@Nullable ClusterSettings> listener;
+  private final Listener listener;
   private long version = UNKNOWN_VERSION;
   private String unknownCause = "it has not read them since its start";
+  private boolean awaitsAdministrator;
+  private long skipOffset;
   private long lastRequestId;
   private long answeredRequestId;
   private @Nullable Peer lastGateway;
   private int turn;
 
-  /** {@code listener} gets each change, and null when the settings become unknown. */
-  SettingsPoller(NodeContext context, Consumer<@Nullable ClusterSettings> listener) {
+  SettingsPoller(NodeContext context, Listener listener) {
     this.context = context;
     this.environment = context.environment();
     this.listener = listener;
+    this.lease = new SettingsLease(environment);
     this.turn = environment.getRandom().nextInt(Short.MAX_VALUE);
-    environment
-        .getMetrics()
-        .setGauge(
-            ClusterSettings.VERSION_METRIC,
-            "Position of the applied grants and quotas, 0 without any, or -1 while unknown",
-            () -> version);
     environment.addMessageHandler(SettingsReply.class, this::handleReply);
     environment.scheduleRepeatedly(INTERVAL_NANOS, this::sendRequests);
     context.layouts().addListener(_ -> sendRequests());
   }
 
-  boolean hasReply() {
-    return answeredRequestId != 0;
+  long getVersion() {
+    return version;
+  }
+
+  /** Returns whether the settings are unknown until a restore ends, or their record is replaced. */
+  boolean awaitsAdministrator() {
+    return awaitsAdministrator;
   }
 
   String getUnknownCause() {
@@ -62,11 +80,25 @@ final class SettingsPoller {
 
   private void sendRequests() {
     Topology topology = context.getTopology();
-    if (!context.layouts().getLayout().isBootstrapped()) {
+    Layout layout = context.layouts().getLayout();
+    if (!layout.isBootstrapped()) {
+      return;
+    }
+    boolean isLogComplete = listener.isLogComplete();
+    // After a skip, the readers serve the primary's newest records at once.
+    if (!isLogComplete || layout.getReplication().skipOffset() != skipOffset) {
+      skipOffset = layout.getReplication().skipOffset();
+      answeredRequestId = lastRequestId;
+      forgetSettings("the standby has yet to copy them", /* isRepairable= */ false);
+    }
+    if (!isLogComplete) {
       return;
     }
     Peer gateway = answeredRequestId == lastRequestId ? lastGateway : null;
     var request = new SettingsRequest(++lastRequestId, version);
+    if (lease.recordRequest(lastRequestId)) {
+      listener.handlePause();
+    }
     String selfId = environment.getSelf().nodeId();
     if (topology.getNodeIds(Role.GATEWAY).contains(selfId)) {
       environment.getPeer(selfId).send(request);
@@ -91,9 +123,15 @@ final class SettingsPoller {
     answeredRequestId = reply.requestId();
     lastGateway = sender;
     if (reply.isRestoring()) {
-      forgetSettings(Refusal.RESTORE_DETAIL);
+      forgetSettings(Refusal.RESTORE_DETAIL, /* isRepairable= */ true);
     } else if (reply.version() != version && (reply.version() == 0 || reply.value().length > 0)) {
+      // Another gateway may have read for a later request before this change.
+      answeredRequestId = lastRequestId;
       applyValue(reply);
+    }
+    if (reply.version() == version) {
+      lease.recordReply(reply.requestId());
+      listener.confirmSettings();
     }
   }
 
@@ -106,19 +144,21 @@ final class SettingsPoller {
       if (!cause.equals(unknownCause)) {
         LOG.error("Cannot apply the settings of version={}: {}", reply.version(), cause);
       }
-      forgetSettings(cause);
+      forgetSettings(cause, /* isRepairable= */ true);
       return;
     }
     version = reply.version();
+    awaitsAdministrator = false;
     if (version != 0) {
       LOG.info("Applying the settings of version={}", version);
     }
-    listener.accept(settings);
+    listener.applySettings(settings);
   }
 
-  private void forgetSettings(String cause) {
+  private void forgetSettings(String cause, boolean isRepairable) {
+    awaitsAdministrator = isRepairable;
     unknownCause = cause;
     version = UNKNOWN_VERSION;
-    listener.accept(null);
+    listener.applySettings(null);
   }
 }

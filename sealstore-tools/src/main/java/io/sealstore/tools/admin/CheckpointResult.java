@@ -16,7 +16,7 @@ public record CheckpointResult(long trimOffset, List<String> feedNames, TrimRepo
       throws IOException, InterruptedException {
     CheckpointReply reply = admin.runCheckpoint(timeout);
     return new CheckpointResult(
-        reply.trimOffset(), reply.feedNames(), TrimReport.fetchReport(admin, reply.trimOffset()));
+        reply.trimOffset(), reply.feedNames(), fetchReport(admin, reply.trimOffset()));
   }
 
   /**
@@ -44,9 +44,16 @@ public record CheckpointResult(long trimOffset, List<String> feedNames, TrimRepo
       throws IOException, InterruptedException {
     CheckpointReply reply = admin.runCheckpoint(timeout);
     long trimOffset = Math.max(reply.trimOffset(), reply.requestOffset() + 1);
-    TrimReport report = TrimReport.fetchReport(admin, trimOffset);
+    TrimReport report = fetchReport(admin, trimOffset);
     return report.hasUntrimmedReplica()
         ? new CheckpointResult(reply.trimOffset(), reply.feedNames(), report)
         : new CheckpointResult(trimOffset, List.of(), report);
+  }
+
+  private static TrimReport fetchReport(ClusterAdmin admin, long trimOffset)
+      throws IOException, InterruptedException {
+    try (PeerCluster standby = admin.connectPeer(admin.fetchLayout())) {
+      return TrimReport.fetchReport(admin, standby, trimOffset);
+    }
   }
 }

@@ -38,6 +38,8 @@ import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.tools.warmup.WarmUp;
 import io.sealstore.transport.AdminClient;
+import io.sealstore.transport.ClusterAddresses;
+import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,12 +66,15 @@ public final class ClusterAdmin implements AutoCloseable {
 
   private final Path clusterFile;
   private final ClusterConfig config;
+  private final @Nullable Credentials credentials;
   private final AdminClient client;
 
   public ClusterAdmin(ClientConfig clientConfig) {
     this.clusterFile = clientConfig.clusterFile();
     this.config = clientConfig.cluster();
-    this.client = new AdminClient(clientConfig.toClusterAddresses());
+    ClusterAddresses addresses = clientConfig.toClusterAddresses();
+    this.credentials = addresses.credentials();
+    this.client = new AdminClient(addresses);
   }
 
   /**
@@ -386,10 +391,19 @@ public final class ClusterAdmin implements AutoCloseable {
     return client.collectReplies(nodeIds, requestFactory, replyType, REQUEST_TIMEOUT).join();
   }
 
-  Optional<ClusterStatus> fetchNewestStatus() {
+  public Optional<ClusterStatus> fetchNewestStatus() {
     return ClusterStatus.selectNewest(
         collectLayoutReplies(StatusRequest::new, StatusReply.class).stream()
             .map(StatusReply::status));
+  }
+
+  /** Returns null unless {@code layout} names the other cluster of a pair. */
+  public @Nullable PeerCluster connectPeer(Layout layout) {
+    return PeerCluster.connect(layout, credentials);
+  }
+
+  public AdminClient getClient() {
+    return client;
   }
 
   ClusterConfig getConfig() {

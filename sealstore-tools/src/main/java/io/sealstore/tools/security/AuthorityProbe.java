@@ -1,6 +1,6 @@
 package io.sealstore.tools.security;
 
-import io.sealstore.client.config.Address;
+import io.sealstore.protocol.log.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -9,6 +9,7 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -19,27 +20,34 @@ import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the names of a node's authorities from its TLS certificate request. The local credentials
- * may be outdated, so neither end is authenticated, and the result must never add trust.
+ * Reads the names of a node's authorities and of its issuer from its TLS handshake. The local
+ * credentials may be outdated, so neither end is authenticated, and the result must never add
+ * trust.
  */
 final class AuthorityProbe implements X509KeyManager, X509TrustManager {
+  /** The authorities that a node trusts, and the one that has signed its certificate. */
+  record NodeTrust(Set<Principal> authorityNames, Principal issuerName) {}
+
   private static final int TIMEOUT_MILLIS = 5000;
 
   private Set<Principal> authorityNames = Set.of();
+  private @Nullable Principal issuerName;
 
   private AuthorityProbe() {}
 
-  /** Returns an empty set if {@code address} sends no certificate request. */
-  static Set<Principal> fetchAuthorityNames(Address address) {
+  /** Returns empty if {@code node} sends no certificate request. */
+  static Optional<NodeTrust> fetchTrust(NodeAddress node) {
     var probe = new AuthorityProbe();
     try (var socket = (SSLSocket) probe.createContext().getSocketFactory().createSocket()) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(node.host(), node.port()), TIMEOUT_MILLIS);
       socket.startHandshake();
     } catch (IOException _) {
       // The node is unreachable, or has closed the connection after its request.
     }
-    return probe.authorityNames;
+    return Optional.ofNullable(probe.issuerName)
+        .filter(_ -> !probe.authorityNames.isEmpty())
+        .map(issuer -> new NodeTrust(probe.authorityNames, issuer));
   }
 
   @Override
@@ -80,7 +88,9 @@ final class AuthorityProbe implements X509KeyManager, X509TrustManager {
   public void checkClientTrusted(X509Certificate[] chain, String authType) {}
 
   @Override
-  public void checkServerTrusted(X509Certificate[] chain, String authType) {}
+  public void checkServerTrusted(X509Certificate[] chain, String authType) {
+    issuerName = chain[0].getIssuerX500Principal();
+  }
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {

@@ -21,7 +21,6 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -53,7 +52,7 @@ public final class CredentialIssuer {
     DurableFiles.createPublicDirectories(directory);
     if (listIdentityNames().isEmpty()
         && (!Files.exists(trustFile) || !Files.exists(authorityFile))) {
-      writeNewAuthority();
+      appendAuthority(CertificateAuthority.createAuthority());
     }
     Stream<Identity> clients =
         Stream.of(Access.READ_ONLY, Access.READ_WRITE, Access.ADMIN)
@@ -142,49 +141,76 @@ public final class CredentialIssuer {
     }
   }
 
-  /**
-   * Only the nodes can reveal an outdated file of authorities, so this fails if any answers with
-   * others. With the signing key, they may lack the newest, which a repeated step has added. A
-   * cluster whose certificates have expired cannot start, so no answer is required.
-   */
-  public void checkTrustFile() throws IOException {
-    List<? extends Principal> localNames =
-        readTrustedCertificates().stream().map(X509Certificate::getSubjectX500Principal).toList();
-    boolean hasKey = Files.exists(authorityFile);
-    List<String> differingNodeIds =
-        config.nodes().parallelStream()
-            .filter(node -> {
-              Set<Principal> names = AuthorityProbe.fetchAuthorityNames(node.address());
-              int count = hasKey ? Math.min(names.size(), localNames.size()) : localNames.size();
-              return !names.isEmpty() && !names.equals(Set.copyOf(localNames.subList(0, count)));
-            })
-            .map(NodeConfig::id)
-            .toList();
-    if (!differingNodeIds.isEmpty()) {
-      throw new IllegalArgumentException(
-          ("file=%s has other authorities than nodes=%s; give every node the ca.crt of the latest"
-                  + " rotation step, then copy ca.crt from a node. Stop a node that logs 'Keeping the previous credentials', because it cannot load a new ca.crt")
-              .formatted(trustFile, differingNodeIds));
-    }
+  /** Returns the names of the trusted authorities, oldest first. */
+  List<Principal> listAuthorityNames() throws IOException {
+    return readTrustedCertificates().stream()
+        .<Principal>map(X509Certificate::getSubjectX500Principal)
+        .toList();
+  }
+
+  boolean hasSigningKey() {
+    return Files.exists(authorityFile);
+  }
+
+  Principal readSignerName() throws IOException {
+    return readTrustedAuthority().getCertificate().getSubjectX500Principal();
+  }
+
+  Path getTrustFile() {
+    return trustFile;
   }
 
   /** Creates the authority that signs from now on, and returns the file of trusted authorities. */
   public Path addAuthority() throws IOException {
     checkIssuersAreTrusted();
-    writeNewAuthority();
+    appendAuthority(CertificateAuthority.createAuthority());
     return trustFile;
   }
 
-  private void writeNewAuthority() throws IOException {
+  /** As {@link #addAuthority}, with the one that {@code other} has added. */
+  Path addAuthorityOf(CredentialIssuer other) throws IOException {
+    checkIssuersAreTrusted();
+    CertificateAuthority authority = other.readTrustedAuthority();
+    List<X509Certificate> trusted = readTrustedCertificates();
+    if (!trusted.contains(authority.getCertificate())) {
+      appendAuthority(authority);
+    } else if (trusted.size() > 1 && trusted.getLast().equals(authority.getCertificate())) {
+      writeSigningKey(authority);
+    } else {
+      throw new IllegalArgumentException(
+          "file=%s is no new authority; first run 'sealstore credentials add-authority' in that cluster"
+              .formatted(other.authorityFile));
+    }
+    return trustFile;
+  }
+
+  /** Trusts only a new authority, so an outdated file of authorities can revive no revoked key. */
+  Path replaceAuthorities() throws IOException {
     var authority = CertificateAuthority.createAuthority();
+    writeTrustFile(authority.formatCertificate());
+    writeSigningKey(authority);
+    return trustFile;
+  }
+
+  private void appendAuthority(CertificateAuthority authority) throws IOException {
     String trusted = Files.exists(trustFile) ? Files.readString(trustFile).strip() + "\n" : "";
     // In this order, an interruption never leaves a signing key that is not trusted.
     writeTrustFile(trusted + authority.formatCertificate());
+    writeSigningKey(authority);
+  }
+
+  private void writeSigningKey(CertificateAuthority authority) throws IOException {
     DurableFiles.replaceFile(authorityFile, authority.formatCertificateAndKey().getBytes(UTF_8));
   }
 
   /** Stops trusting all authorities but the newest, unless an identity still needs one of them. */
   public Path retireAuthorities() throws IOException {
+    checkRetirement();
+    writeTrustFile(readAuthority().formatCertificate());
+    return trustFile;
+  }
+
+  void checkRetirement() throws IOException {
     CertificateAuthority authority = readAuthority();
     if (!readCertificates(trustFile).getLast().equals(authority.getCertificate())) {
       throw createAuthorityMismatch("the newest authority");
@@ -200,8 +226,6 @@ public final class CredentialIssuer {
                     .formatted(getIdentityFile(name)));
       }
     }
-    writeTrustFile(authority.formatCertificate());
-    return trustFile;
   }
 
   /** Distributing an outdated file of authorities would lock out every holder of an identity. */

@@ -1,26 +1,20 @@
 package io.sealstore.tools.security;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.sealstore.Key;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.client.config.NodeConfig;
 import io.sealstore.client.inspect.TableSizes;
-import io.sealstore.protocol.Topology;
-import io.sealstore.protocol.message.AdminMessage.MetricsReply;
-import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
-import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.transaction.TableSize;
-import io.sealstore.transport.AdminClient;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.PeerCluster;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.IdentityRule;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +28,18 @@ public final class SettingsAdmin implements AutoCloseable {
    */
   public record Change(long position, List<String> unconfirmedNodes) {}
 
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SIZES_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClientConfig config;
   private final SealstoreClient client;
   private final SettingsRecord record;
+  private final ClusterAdmin admin;
 
   public SettingsAdmin(ClientConfig config) {
     this.config = config;
     this.client = SealstoreClient.connect(config);
     this.record = new SettingsRecord(client);
+    this.admin = new ClusterAdmin(config);
   }
 
   public ClusterSettings fetchSettings() {
@@ -51,14 +47,17 @@ public final class SettingsAdmin implements AutoCloseable {
   }
 
   /** Changes the rule of the client identity {@code name}. */
-  public Change updateRule(String name, UnaryOperator<IdentityRule> update)
-      throws InterruptedException {
+  public Change updateRule(String name, UnaryOperator<IdentityRule> update) {
     Credentials credentials = config.toClusterAddresses().credentials();
     if (credentials == null) {
       throw new IllegalArgumentException("the cluster has no TLS, so its clients have no identity");
     }
-    if (name.isEmpty() || listNodeIds().contains(name)) {
-      throw new IllegalArgumentException("name=\"" + name + "\" is empty or a node");
+    if (name.isEmpty() || isNode(name)) {
+      throw new IllegalArgumentException(
+          "name=\""
+              + name
+              + "\" is empty or a node of this cluster or its standby;"
+              + " remove the node first, or replace the authority");
     }
     if (name.equals(credentials.getIdentity().name())) {
       throw new IllegalArgumentException(
@@ -68,7 +67,7 @@ public final class SettingsAdmin implements AutoCloseable {
         "identity=" + name,
         settings -> {
           // A gateway may not know it yet, so two administrators could revoke each other.
-          if (settings.getRule(credentials.getIdentity()).hasGrants()) {
+          if (settings.getRule(credentials.getIdentity().name()).hasGrants()) {
             throw new IllegalArgumentException(
                 credentials.getIdentity() + " has just been limited");
           }
@@ -77,16 +76,14 @@ public final class SettingsAdmin implements AutoCloseable {
   }
 
   /** With null, removes the quota of {@code pattern}. */
-  public Change updateQuota(String pattern, @Nullable Long quotaBytes) throws InterruptedException {
+  public Change updateQuota(String pattern, @Nullable Long quotaBytes) {
     return updateSettings(
         "the quota of table=" + pattern, settings -> settings.withQuota(pattern, quotaBytes));
   }
 
   /** Returns the largest first. The sizes are those of each shard's most current reader. */
   public List<TableSize> fetchTableSizes() {
-    try (var admin = new AdminClient(config.toClusterAddresses())) {
-      return TableSizes.fetchSizes(admin, config.cluster(), CONFIRMATION_TIMEOUT).join();
-    }
+    return TableSizes.fetchSizes(admin.getClient(), config.cluster(), SIZES_TIMEOUT).join();
   }
 
   /**
@@ -94,16 +91,16 @@ public final class SettingsAdmin implements AutoCloseable {
    * its puts meanwhile, and after an interruption until a repeat has finished. Overlapping calls
    * share one drop, and none deletes anything once another has finished it.
    */
-  public long dropTable(String table) throws InterruptedException {
+  public long dropTable(String table) {
     Key.checkTable(table);
     var deleter = new TableDeleter(client, table);
     SettingsRecord.Plan plan = record.createPlan("the drop of table=" + table);
     if (!fetchSettings().droppedTables().contains(table) && deleter.isEmpty()) {
       throw new IllegalArgumentException("table=" + table + " has no records and no counters");
     }
-    var _ =
-        waitForNodes(
-            record.commitChange(plan, settings -> settings.withDrop(table, /* isRunning= */ true)));
+    long version =
+        record.commitChange(plan, settings -> settings.withDrop(table, /* isRunning= */ true));
+    var _ = startConfirmation(version).awaitUnconfirmedNames();
     SettingsRecord.Snapshot snapshot = record.fetchSnapshot();
     while (snapshot.settings().droppedTables().contains(table)) {
       if (deleter.tryDeleteAll(snapshot.createPrecondition())) {
@@ -112,57 +109,55 @@ public final class SettingsAdmin implements AutoCloseable {
       }
       snapshot = record.fetchSnapshot();
     }
-    var _ = waitForNodes(snapshot.version());
+    var _ = startConfirmation(snapshot.version()).awaitUnconfirmedNames();
     return deleter.getDeletedCount();
   }
 
   @Override
   public void close() {
     client.close();
+    admin.close();
   }
 
-  /** Returns when the nodes apply the change. */
-  private Change updateSettings(String subject, UnaryOperator<ClusterSettings> update)
-      throws InterruptedException {
+  /** Returns when the nodes of this cluster and of its standby apply the change. */
+  private Change updateSettings(String subject, UnaryOperator<ClusterSettings> update) {
     long version = record.commitChange(record.createPlan(subject), update);
-    return new Change(version, waitForNodes(version));
+    SettingsConfirmation confirmation = startConfirmation(version);
+    List<String> names = new ArrayList<>();
+    // Without a status, the layout nodes are unconfirmed too.
+    try (PeerCluster peer = admin.fetchNewestStatus().map(this::connectPeer).orElse(null)) {
+      if (peer != null) {
+        peer.fetchNodes()
+            .ifPresentOrElse(
+                nodes -> confirmation.addNodes(peer.getClient(), nodes, PeerCluster.NODE_ID_PREFIX),
+                () -> names.add(PeerCluster.NODE_ID_PREFIX + "*"));
+      }
+      names.addAll(0, confirmation.awaitUnconfirmedNames());
+    }
+    return new Change(version, names);
   }
 
-  private List<String> waitForNodes(long version) throws InterruptedException {
-    List<String> pendingIds = new ArrayList<>(listNodeIds());
-    List<String> elasticIds =
-        config.cluster().toTopology().nodes().stream()
-            .filter(Topology.Node::isElastic)
-            .map(Topology.Node::id)
-            .toList();
-    long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
-    try (var admin = new AdminClient(config.toClusterAddresses())) {
-      while (!pendingIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-        NANOSECONDS.sleep(Timing.POLL_INTERVAL_NANOS);
-        Set<String> silentElasticIds = new HashSet<>(elasticIds);
-        for (MetricsReply reply :
-            admin
-                .collectReplies(
-                    pendingIds, MetricsRequest::new, MetricsReply.class, CONFIRMATION_TIMEOUT)
-                .join()) {
-          silentElasticIds.remove(reply.node().nodeId());
-          if (hasVersion(reply, version)) {
-            pendingIds.remove(reply.node().nodeId());
-          }
-        }
-        pendingIds.removeAll(silentElasticIds);
+  private SettingsConfirmation startConfirmation(long version) {
+    var confirmation = new SettingsConfirmation(version);
+    confirmation.addNodes(admin.getClient(), config.cluster().listAddresses(), /* prefix= */ "");
+    return confirmation;
+  }
+
+  /** No rule applies to a node of the cluster file, of the running cluster, or of its standby. */
+  private boolean isNode(String name) {
+    List<String> nodeIds = new ArrayList<>();
+    config.cluster().nodes().forEach(node -> nodeIds.add(node.id()));
+    Optional<ClusterStatus> status = admin.fetchNewestStatus();
+    status.ifPresent(found -> found.nodes().forEach(node -> nodeIds.add(node.member().nodeId())));
+    try (PeerCluster peer = status.map(this::connectPeer).orElse(null)) {
+      if (peer != null) {
+        peer.fetchNodes().orElseGet(peer::listKnownNodes).forEach(node -> nodeIds.add(node.id()));
       }
     }
-    return pendingIds;
+    return nodeIds.contains(name);
   }
 
-  private List<String> listNodeIds() {
-    return config.cluster().nodes().stream().map(NodeConfig::id).toList();
-  }
-
-  private static boolean hasVersion(MetricsReply reply, long version) {
-    return reply.samples().stream()
-        .anyMatch(sample ->
-            sample.name().equals(ClusterSettings.VERSION_METRIC) && sample.value() >= version);
+  private @Nullable PeerCluster connectPeer(ClusterStatus status) {
+    return admin.connectPeer(status.layout());
   }
 }

@@ -18,14 +18,23 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
 /** Writes the commits of a former primary that a forced failover has left behind. */
 public final class LostCommitExport {
-  /** The file has the transactions above {@code afterPosition}, through {@code lastPosition}. */
-  public record Result(long transactionCount, long afterPosition, long lastPosition) {}
+  /**
+   * The file has the transactions above {@code afterPosition}, through {@code lastPosition}.
+   *
+   * @param differingSettings the grants, quotas and named feeds that only one cluster has
+   */
+  public record Result(
+      long transactionCount,
+      long afterPosition,
+      long lastPosition,
+      List<String> differingSettings) {}
 
   private final AsyncSealstoreClient client;
   private long transactionCount;
@@ -57,16 +66,23 @@ public final class LostCommitExport {
                   new IOException(
                       "the cluster of --primary has not replaced that of --config by force"));
       Polling.waitUntil(timeout, () -> requestDeposition(former));
-      long afterPosition = Math.max(minPosition, Position.getSnapshotAt(range.startOffset() - 1));
+      long lastCopiedPosition = Position.getSnapshotAt(range.startOffset() - 1);
+      long afterPosition = Math.max(minPosition, lastCopiedPosition);
       long lastPosition = Position.getSnapshotAt(former.fetchStatus().layout().startOffset() - 1);
       try (var client = SealstoreClient.connect(formerConfig)) {
         var export = new LostCommitExport(client.getAsyncClient());
-        return DurableFiles.writeNewFile(
-            file,
-            output -> {
-              export.writeChanges(afterPosition, lastPosition, output, timeout);
-              return new Result(export.transactionCount, afterPosition, lastPosition);
-            });
+        long transactionCount =
+            DurableFiles.writeNewFile(
+                file,
+                output -> {
+                  export.writeChanges(afterPosition, lastPosition, output, timeout);
+                  return export.transactionCount;
+                });
+        return new Result(
+            transactionCount,
+            afterPosition,
+            lastPosition,
+            LostSettings.listDifferences(formerConfig, primaryConfig, lastCopiedPosition));
       }
     }
   }

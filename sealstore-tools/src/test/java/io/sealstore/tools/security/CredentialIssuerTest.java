@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator fetches the offline copy of the authority from before its replacement. */
 class CredentialIssuerTest {
@@ -27,6 +28,10 @@ class CredentialIssuerTest {
   @BeforeEach
   void addSecondAuthority() throws IOException {
     Path clusterFile = directory.resolve("cluster.toml");
+    int closedPort;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      closedPort = socket.getLocalPort();
+    }
     Files.writeString(
         clusterFile,
         """
@@ -38,11 +43,12 @@ class CredentialIssuerTest {
 
         [[nodes]]
         id = "node"
-        address = "127.0.0.1:7000"
+        address = "127.0.0.1:%d"
         roles = ["layout", "sequencer", "storage", "reader", "gateway"]
         data_directory = "data"
         shard = 0
-        """);
+        """
+            .formatted(closedPort));
     issuer = new CredentialIssuer(clusterFile, ClusterConfig.load(clusterFile));
     issuer.issueMissingCredentials();
     earlierAuthority = Files.readString(directory.resolve("authority.pem"));
@@ -97,12 +103,22 @@ class CredentialIssuerTest {
   }
 
   @Test
-  @ExpectedToFail("add-authority-accepts-outdated-directory: no node answers")
-  void addsNoAuthorityToOutdatedDirectoryWithoutSigningKey() throws IOException {
-    Files.writeString(directory.resolve("credentials/ca.crt"), earlierTrustedAuthorities);
+  void addsNoAuthorityToOutdatedDirectoryWithoutSigningKey() throws Exception {
+    Path trustFile = directory.resolve("credentials/ca.crt");
+    Files.writeString(trustFile, earlierTrustedAuthorities);
     Files.delete(directory.resolve("authority.pem"));
+    var rotation = new AuthorityRotation(directory.resolve("cluster.toml"), _ -> {});
 
-    assertThatIllegalArgumentException().isThrownBy(issuer::addAuthority);
+    assertThatIllegalArgumentException()
+        .isThrownBy(rotation::addAuthority)
+        .withMessageContaining("may be outdated");
+    assertThat(trustFile).hasContent(earlierTrustedAuthorities);
+
+    assertThat(rotation.replaceAuthorities())
+        .content()
+        .containsOnlyOnce("BEGIN")
+        .doesNotContain(earlierTrustedAuthorities.strip());
+    assertThat(rotation.renewCredentials(NAMES)).hasSameSizeAs(NAMES);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.LogMessage;
+import io.sealstore.protocol.message.ReaderMessage;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class AccessPolicy {
           entry(AdminMessage.TimeRequest.class, MONITOR),
           entry(AdminMessage.TraceRequest.class, MONITOR),
           entry(AdminMessage.StatusRequest.class, MONITOR),
+          entry(AdminMessage.NodeListRequest.class, MONITOR),
           entry(AdminMessage.TableSizesRequest.class, MONITOR),
           entry(AdminMessage.FeedsRequest.class, MONITOR),
           entry(ClientMessage.TraceIdRequest.class, MONITOR),
@@ -58,6 +60,8 @@ public final class AccessPolicy {
           entry(AdminMessage.OutcomeRequest.class, ADMIN),
           entry(AdminMessage.ReplayRequest.class, ADMIN),
           entry(AdminMessage.EntryHeaderRequest.class, ADMIN),
+          // A deposed cluster serves no reads, but its settings may have lost changes.
+          entry(ReaderMessage.SettingsRequest.class, ADMIN),
           // A backup reads the log.
           entry(AdminMessage.TrimLease.class, ADMIN),
           entry(FileMessage.ReadFile.class, ADMIN),

@@ -91,11 +91,6 @@ public record ClusterSettings(
     return String.join("\n", listLines()).getBytes(UTF_8);
   }
 
-  /** No rule applies to a node. */
-  public IdentityRule getRule(Identity identity) {
-    return identity.access() == Access.NODE ? IdentityRule.UNLIMITED : getRule(identity.name());
-  }
-
   public IdentityRule getRule(String name) {
     return rulesByName.getOrDefault(name, IdentityRule.UNLIMITED);
   }
@@ -150,7 +145,7 @@ public record ClusterSettings(
     return "added=" + added + " removed=" + removed;
   }
 
-  private List<String> listLines() {
+  public List<String> listLines() {
     List<String> lines = new ArrayList<>(List.of(formatLine("settings", FORMAT)));
     for (String name : new TreeSet<>(rulesByName.keySet())) {
       IdentityRule rule = getRule(name);

@@ -35,6 +35,11 @@ public record Identity(String name, Access access) {
     }
   }
 
+  /** Returns this identity with at most the access of a client. */
+  public Identity toClient() {
+    return access == Access.NODE ? new Identity(name, Access.ADMIN) : this;
+  }
+
   public X500Principal toSubject() {
     return new X500Principal("CN=" + Rdn.escapeValue(name) + ",OU=" + access);
   }

@@ -45,6 +45,17 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants, long r
     return grants.getOrDefault(ALL_TABLES, Access.MONITOR).includes(Access.READ_ONLY);
   }
 
+  /** Returns whether this rule denies anything that {@code previous} permits. */
+  public boolean isNarrowerThan(IdentityRule previous) {
+    return (isRevoked && !previous.isRevoked)
+        || (hasGrants()
+            && previous.grants.entrySet().stream()
+                .anyMatch(grant ->
+                    !grants
+                        .getOrDefault(grant.getKey(), Access.MONITOR)
+                        .includes(grant.getValue())));
+  }
+
   /** The first grant ends the access to all other tables. Any grant ends a revocation. */
   public IdentityRule addGrant(String pattern, Access access) {
     Map<String, Access> newGrants =

@@ -23,6 +23,11 @@ public interface MessageGuard {
    */
   @Nullable Refusal checkMessage(Peer sender, @Nullable Identity identity, Message message);
 
+  /** Returns the identity that an accepted connection with {@code certificate} gets. */
+  default Identity resolveIdentity(Identity certificate) {
+    return certificate;
+  }
+
   static @Nullable Refusal toDenial(@Nullable String detail) {
     return detail == null ? null : new Refusal(0, Refusal.Reason.PERMISSION_DENIED, detail);
   }

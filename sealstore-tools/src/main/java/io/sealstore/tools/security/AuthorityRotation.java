@@ -1,0 +1,199 @@
+package io.sealstore.tools.security;
+
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.log.NodeAddress;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.PeerCluster;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.security.AuthorityProbe.NodeTrust;
+import io.sealstore.transport.security.Access;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.Principal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Runs each step of the replacement of an authority only if the nodes, also those of the other
+ * cluster of a pair, have applied the previous step. Only they have the files that are in force.
+ */
+public final class AuthorityRotation {
+  /** A node reloads its files within about two seconds. */
+  private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Path clusterFile;
+  private final ClusterConfig config;
+  private final CredentialIssuer issuer;
+  private final Consumer<String> warningHandler;
+
+  public AuthorityRotation(Path clusterFile, Consumer<String> warningHandler) {
+    this.clusterFile = clusterFile;
+    this.config = ClusterConfig.load(clusterFile);
+    this.issuer = new CredentialIssuer(clusterFile, config);
+    this.warningHandler = warningHandler;
+  }
+
+  public CredentialIssuer getIssuer() {
+    return issuer;
+  }
+
+  /** Step 1. Returns the file of trusted authorities. */
+  public Path addAuthority() throws IOException {
+    checkTrustFile();
+    return issuer.addAuthority();
+  }
+
+  /** Step 1 in the second cluster of a pair. */
+  public Path addAuthorityOf(Path otherClusterFile) throws IOException {
+    var other = new AuthorityRotation(otherClusterFile, warningHandler);
+    checkTrustFile();
+    other.checkTrustFile();
+    return issuer.addAuthorityOf(other.issuer);
+  }
+
+  /** Steps 1 and 3 at once, for a cluster that cannot start. */
+  public Path replaceAuthorities() throws IOException {
+    Set<String> runningIds = fetchTrusts(config.listAddresses()).keySet();
+    if (!runningIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "nodes=%s are running; stop them, or omit --replace".formatted(runningIds));
+    }
+    return issuer.replaceAuthorities();
+  }
+
+  /** Step 2. Returns the new files. */
+  public List<Path> renewCredentials(List<String> names) throws IOException, InterruptedException {
+    Principal signer = issuer.readSignerName();
+    waitForNodes(
+        trust -> trust.authorityNames().contains(signer),
+        "do not trust the authority that signs; give them the new ca.crt. In the other cluster of a"
+            + " pair, run 'sealstore credentials add-authority --authority-of' with this cluster file");
+    return issuer.renewCredentials(names);
+  }
+
+  /** Step 3. Returns the file of trusted authorities. */
+  public Path retireAuthorities() throws IOException, InterruptedException {
+    issuer.checkRetirement();
+    Principal signer = issuer.readSignerName();
+    waitForNodes(
+        trust -> trust.issuerName().equals(signer),
+        "have a certificate of another authority; first run 'sealstore credentials renew' in their"
+            + " cluster, and copy its files");
+    return issuer.retireAuthorities();
+  }
+
+  /**
+   * Fails unless most nodes answer, and none with other authorities than the local file has. With
+   * the signing key, they may lack the newest, which a repeated step has added.
+   */
+  private void checkTrustFile() throws IOException {
+    List<Principal> localNames = issuer.listAuthorityNames();
+    boolean hasKey = issuer.hasSigningKey();
+    List<NodeAddress> nodes = config.listAddresses();
+    Map<String, NodeTrust> trustsById = fetchTrusts(nodes);
+    List<String> differingIds =
+        selectNodeIds(
+            trustsById,
+            trust -> {
+              Set<Principal> names = trust.authorityNames();
+              int count = hasKey ? Math.min(names.size(), localNames.size()) : localNames.size();
+              return !names.equals(Set.copyOf(localNames.subList(0, count)));
+            });
+    if (!differingIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("file=%s has other authorities than nodes=%s; give every node the ca.crt of the latest"
+                  + " rotation step, then copy ca.crt from a node. Stop a node that logs 'Keeping the previous credentials', because it cannot load a new ca.crt")
+              .formatted(issuer.getTrustFile(), differingIds));
+    }
+    List<String> permanentIds =
+        nodes.stream().filter(node -> !node.isElastic()).map(NodeAddress::id).toList();
+    List<String> silentIds =
+        permanentIds.stream().filter(id -> !trustsById.containsKey(id)).toList();
+    if (2 * silentIds.size() >= permanentIds.size()) {
+      throw new IllegalArgumentException(
+          ("file=%s may be outdated, because nodes=%s do not answer; start them, or run this where"
+                  + " they are reachable. If they cannot start, use --replace")
+              .formatted(issuer.getTrustFile(), silentIds));
+    }
+  }
+
+  /** A cluster whose certificates have expired cannot start, so no answer is required. */
+  private void waitForNodes(Predicate<NodeTrust> isReady, String problem)
+      throws IOException, InterruptedException {
+    List<NodeAddress> nodes = listNodesOfPair();
+    Map<String, NodeTrust> trustsById = fetchTrusts(nodes);
+    List<String> silentIds =
+        nodes.stream()
+            .filter(node -> !node.isElastic() && !trustsById.containsKey(node.id()))
+            .map(NodeAddress::id)
+            .toList();
+    Polling.waitUntil(
+        RELOAD_TIMEOUT,
+        () -> {
+          List<String> pendingIds = selectNodeIds(trustsById, isReady.negate());
+          trustsById.putAll(
+              fetchTrusts(nodes.stream().filter(node -> pendingIds.contains(node.id())).toList()));
+          return Optional.of(selectNodeIds(trustsById, isReady.negate()))
+              .filter(ids -> !ids.isEmpty())
+              .map(ids -> "nodes=" + ids + " " + problem);
+        });
+    if (!silentIds.isEmpty()) {
+      warningHandler.accept(
+          "Warning: nodes=%s do not answer. They need the files of every step."
+              .formatted(silentIds));
+    }
+  }
+
+  private List<NodeAddress> listNodesOfPair() {
+    List<NodeAddress> nodes = new ArrayList<>(config.listAddresses());
+    try (var admin =
+            new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString()));
+        PeerCluster peer = admin.connectPeer(admin.fetchLayout())) {
+      if (peer != null) {
+        for (NodeAddress node : peer.fetchNodes().orElseGet(peer::listKnownNodes)) {
+          // Either cluster can be the standby.
+          nodes.add(
+              new NodeAddress("peer/" + node.id(), node.host(), node.port(), node.isElastic()));
+        }
+      }
+    } catch (IOException
+        | UncheckedIOException
+        | CompletionException
+        | IllegalArgumentException e) {
+      warningHandler.accept(
+          "Warning: cannot ask as identity=admin whether there is a standby: " + e.getMessage());
+    }
+    return nodes;
+  }
+
+  /** Omits the nodes that do not answer. */
+  private static Map<String, NodeTrust> fetchTrusts(List<NodeAddress> nodes) {
+    Map<String, NodeTrust> trustsById = new ConcurrentSkipListMap<>();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (NodeAddress node : nodes) {
+        executor.execute(() ->
+            AuthorityProbe.fetchTrust(node).ifPresent(trust -> trustsById.put(node.id(), trust)));
+      }
+    }
+    return trustsById;
+  }
+
+  private static List<String> selectNodeIds(
+      Map<String, NodeTrust> trustsById, Predicate<NodeTrust> isSelected) {
+    return trustsById.entrySet().stream()
+        .filter(entry -> isSelected.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}
