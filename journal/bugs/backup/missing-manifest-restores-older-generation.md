@@ -15,3 +15,6 @@ Only `ENOENT` counts as missing. Refusing every last generation without a manife
 `MissingManifestTest.restoresNoOlderGenerationWithoutCompletionMarker` is expected to fail.
 
 **Ended by** the `unfinished` marker: any other generation without a manifest counts as damaged. See [the decision](../../decisions/restore-and-backup-markers.md).
+
+**The whole directory.** After each manifest, a continuous backup renames the empty file `newest-generation-N` in the series. Readers count that generation as damaged if it is missing, so `restore` needs `--position` or `--time`.
+The writer ignores the marker: it continues the older generation, or starts a new one, and moves the marker once that has caught up. Test: `BackupSeriesTest.restoresNoOlderGenerationIfNewestManifestIsMissing`.

@@ -5,6 +5,7 @@ import io.sealstore.tools.security.SettingsAdmin;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.TablePattern;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,10 @@ final class TableCommand {
           String quota = Objects.toString(row.quotaBytes(), "-");
           text.add(ROW.formatted(row.name(), row.recordCount(), row.sizeBytes(), quota));
         }
-        output.printResult(Map.of("tables", rows), text.toString());
+        List<String> droppedTables = settings.droppedTables().stream().sorted().toList();
+        droppedTables.forEach(table -> text.add("The drop of table=" + table + " is unfinished."));
+        output.printResult(
+            Map.of("tables", rows, "unfinishedDrops", droppedTables), text.toString());
       }
       return ExitCode.OK;
     }
@@ -106,7 +110,7 @@ final class TableCommand {
     String table;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
       try (var admin = new SettingsAdmin(config.loadClientConfig(Access.ADMIN))) {
         long deletedCount = admin.dropTable(table);
         output.printResult(

@@ -2,16 +2,27 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.tools.backup.BackupReplay;
+import io.sealstore.tools.backup.BackupSeries;
+import io.sealstore.tools.backup.Restore;
+import io.sealstore.tools.backup.RestorePoint;
+import io.sealstore.tools.bulk.BulkRecord;
+import io.sealstore.tools.bulk.BulkWriter;
+import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.local.LocalTopology;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +70,71 @@ class AwaitedRestoreTest {
       assertThat(payOrder(client, PAYMENT_OPTIONS).isDuplicate()).isTrue();
     }
     target.waitUntilStatus(status -> status.get("available").asBoolean());
+  }
+
+  @Test
+  void suspendedRestoreKeepsCommitsThatFollowItsRepeat() throws Exception {
+    Path backup = directory.resolve("backup");
+    source.runSubcommand("put", "seat", "1", "--value=free").assertSuccess();
+    source.runSubcommand("backup", "--to", backup).assertSuccess();
+    var isFirstPass = new AtomicBoolean(true);
+    var progress =
+        new Progress() {
+          @Override
+          public boolean isDue() {
+            return true;
+          }
+
+          @Override
+          public void printLine(String text) {
+            if (text.startsWith("Replaying") && isFirstPass.getAndSet(false)) {
+              assertThatCode(
+                      () -> {
+                        target.runSubcommand("restore", "--from", backup).assertSuccess();
+                        target.runSubcommand("put", "seat", "1", "--value=sold").assertSuccess();
+                      })
+                  .doesNotThrowAnyException();
+            }
+          }
+        };
+    var restore = new Restore(ClientConfig.load(target.getClusterFile()), progress);
+    var point = RestorePoint.findLatest(new BackupSeries(backup).readGenerations());
+
+    assertThatThrownBy(() -> restore.runRestore(point, new BackupReplay.Settings(1)))
+        .hasMessageContaining("nothing was restored");
+
+    assertThat(target.runSubcommand("get", "seat", "1").assertSuccess()).startsWith("sold");
+  }
+
+  @Test
+  void restoresAndExportsNothingOfClusterThatAwaitsRestore() throws Exception {
+    Path backup = directory.resolve("backup");
+    target.runSubcommand("backup", "--to", backup).assertSuccess();
+
+    target
+        .runSubcommand(
+            "export", "seat", "--from-log", "--allow-empty", "--to", directory.resolve("export"))
+        .assertFailure("incomplete restore");
+    target.runSubcommand("restore", "--from", backup).assertFailure("incomplete restore");
+
+    assertThat(target.fetchStatus().get("problems").toString()).contains("for a restore");
+  }
+
+  @Test
+  void importFailsIfClusterIsCreatedAnewBetweenItsBatches() throws Exception {
+    var record = new BulkRecord(Key.of("seat", "1"), new byte[1]);
+    try (var writer = new BulkWriter(ClientConfig.load(source.getClusterFile()), (_, _) -> {})) {
+      writer.addRecord(record);
+      writer.finishWrites();
+      source.killNodes();
+      Files.move(directory.resolve("source/data"), directory.resolve("lost"));
+      source.launchNodes();
+      source.runSubcommand("bootstrap").assertSuccess();
+
+      writer.addRecord(record);
+
+      assertThatThrownBy(writer::finishWrites).hasMessageContaining("lose the earlier batches");
+    }
   }
 
   private static CommandResult startForRestore(ProcessCluster cluster) throws Exception {

@@ -420,6 +420,9 @@ class BackupSeriesTest {
 
     try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
       target.runSubcommand("restore", "--from", series).assertFailure("manifest is missing");
+      Path lost = Files.move(getGeneration(2), directory.resolve("lost"));
+      target.runSubcommand("restore", "--from", series).assertFailure("000000002 holds no backup");
+      Files.move(lost, getGeneration(2));
       target
           .runSubcommand("restore", "--from", series, "--position", firstPosition)
           .assertSuccess();

@@ -28,7 +28,7 @@ final class CheckpointRun {
   }
 
   CheckpointReply runCheckpoint(Duration timeout) throws IOException, InterruptedException {
-    Polling.waitUntil(timeout, this::advanceRequests);
+    Polling.waitForChange(timeout, "repeat this command to see its result", this::advanceRequests);
     String readerId = listReaderIds(State.SUCCESS).getFirst();
     return Objects.requireNonNull(repliesByReaderId.get(readerId)).join();
   }

@@ -89,8 +89,9 @@ public final class ClusterAdmin implements AutoCloseable {
       throw new IllegalArgumentException("--for-restore and --for-standby exclude each other");
     }
     String nodeId = config.toTopology().getNodeIds(Role.LAYOUT).getFirst();
-    Polling.waitUntil(
+    Polling.waitForChange(
         timeout,
+        "repeat this command with the same options",
         () -> requestBootstrap(nodeId, id -> new BootstrapRequest(id, isForRestore, isForStandby)));
     if (isForRestore || isForStandby) {
       waitForStatus(
@@ -120,8 +121,9 @@ public final class ClusterAdmin implements AutoCloseable {
     if (!history.hasLoss()) {
       return OptionalLong.empty();
     }
-    waitForStatus(
+    waitForChange(
         timeout,
+        "repeat this command, or stop all layout nodes to withdraw it",
         status -> {
           if (status.layout().history().acceptedLossCount() > history.acceptedLossCount()) {
             return Optional.empty();
@@ -305,16 +307,29 @@ public final class ClusterAdmin implements AutoCloseable {
       Duration timeout, Function<ClusterStatus, Optional<String>> findPendingReason)
       throws IOException, InterruptedException {
     var result = new AtomicReference<ClusterStatus>();
-    Polling.waitUntil(
-        timeout,
-        () -> {
-          Optional<ClusterStatus> status = fetchNewestStatus();
-          status.ifPresent(result::set);
-          return status.isEmpty()
-              ? Optional.of("no layout server answers")
-              : status.flatMap(findPendingReason);
-        });
+    Polling.waitUntil(timeout, createCondition(findPendingReason, result));
     return Objects.requireNonNull(result.get());
+  }
+
+  /** Like {@link #waitForStatus}, with the failure of {@link Polling#waitForChange}. */
+  ClusterStatus waitForChange(
+      Duration timeout, String remedy, Function<ClusterStatus, Optional<String>> findPendingReason)
+      throws IOException, InterruptedException {
+    var result = new AtomicReference<ClusterStatus>();
+    Polling.waitForChange(timeout, remedy, createCondition(findPendingReason, result));
+    return Objects.requireNonNull(result.get());
+  }
+
+  private Polling.Condition createCondition(
+      Function<ClusterStatus, Optional<String>> findPendingReason,
+      AtomicReference<ClusterStatus> lastStatus) {
+    return () -> {
+      Optional<ClusterStatus> status = fetchNewestStatus();
+      status.ifPresent(lastStatus::set);
+      return status.isEmpty()
+          ? Optional.of("no layout server answers")
+          : status.flatMap(findPendingReason);
+    };
   }
 
   /**

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 
 /** Moves the duties and the data of nodes to the others, so that they can be removed. */
 public final class Drain {
+  private static final String REMEDY = "repeat this command, or restart the nodes to undo it";
+
   private final ClusterAdmin admin;
   private final Duration timeout;
   private final Consumer<String> progress;
@@ -35,14 +37,16 @@ public final class Drain {
     for (String nodeId : nodeIds) {
       progress.accept("Draining " + nodeId);
       drainedIds.add(nodeId);
-      admin.waitForStatus(
+      admin.waitForChange(
           timeout,
+          REMEDY,
           status ->
               requestDrain(drainedIds, status)
                   .or(() -> Redundancy.findDrainDeficit(remaining, status)));
     }
-    admin.waitForStatus(
+    admin.waitForChange(
         timeout,
+        REMEDY,
         status ->
             Redundancy.areBucketsServed(status, nodeId -> !nodeIds.contains(nodeId))
                 ? Optional.empty()

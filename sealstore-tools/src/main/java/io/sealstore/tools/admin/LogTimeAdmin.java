@@ -44,8 +44,9 @@ public final class LogTimeAdmin {
       LongFunction<Message> requestFactory, Class<R> replyType)
       throws IOException, InterruptedException {
     List<R> replies = new ArrayList<>();
-    Polling.waitUntil(
+    Polling.waitForChange(
         timeout,
+        "repeat this command to see its result",
         () -> {
           String reason = "no reader is serving";
           for (String nodeId : listServingReaderIds()) {

@@ -1,13 +1,16 @@
 package io.sealstore.tools.admin;
 
+import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostReply;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
 
 /** Lets a cluster recover without members that do not return (rule 4). */
 public final class LossDeclaration {
@@ -37,11 +40,14 @@ public final class LossDeclaration {
                     : Optional.of("no layout server that answers knows a layout"));
     nodeIds.forEach(this::checkNodeIsDown);
     boolean isNeeded = includesAwaitedNode(nodeIds, initial);
-    Function<ClusterStatus, Optional<String>> findPendingReason =
+    ClusterStatus result =
         isNeeded
-            ? status -> sendRequests(nodeIds, initial.layout().epoch(), status)
-            : status -> checkFormerMembers(nodeIds, status);
-    return new Result(admin.waitForStatus(timeout, findPendingReason).layout().epoch(), isNeeded);
+            ? admin.waitForChange(
+                timeout,
+                "repeat this command, or start the nodes to withdraw it",
+                status -> sendRequests(nodeIds, initial.layout(), status))
+            : admin.waitForStatus(timeout, status -> checkFormerMembers(nodeIds, status));
+    return new Result(result.layout().epoch(), isNeeded);
   }
 
   /** Besides members, restarted layout servers can wait for spares. */
@@ -69,15 +75,28 @@ public final class LossDeclaration {
     return status.isAvailable() ? Optional.empty() : Redundancy.findProblem(status);
   }
 
+  /** The operator has judged the disks of one outage, and a suspended command can meet the next. */
+  static void checkNoneHasRejoined(List<String> nodeIds, Layout initial, Layout current) {
+    Set<Member> initialMembers = Membership.of(initial).getMembers();
+    for (Member member : Membership.of(current).getMembers()) {
+      if (nodeIds.contains(member.nodeId()) && !initialMembers.contains(member)) {
+        throw new IllegalArgumentException(
+            "node=%s has joined the cluster after epoch=%d, in which this command started; run 'sealstore status'"
+                .formatted(member.nodeId(), initial.epoch()));
+      }
+    }
+  }
+
   /** A declaration holds for one epoch and one incarnation of a server, so each poll repeats it. */
   private Optional<String> sendRequests(
-      List<String> nodeIds, long initialEpoch, ClusterStatus status) {
+      List<String> nodeIds, Layout initial, ClusterStatus status) {
     if (!status.layout().isBootstrapped()) {
       return Optional.of("no layout server that answers knows a layout");
     }
-    if (status.layout().epoch() > initialEpoch && !includesAwaitedNode(nodeIds, status)) {
+    if (status.layout().epoch() > initial.epoch() && !includesAwaitedNode(nodeIds, status)) {
       return Optional.empty();
     }
+    checkNoneHasRejoined(nodeIds, initial, status.layout());
     for (DeclareLostReply reply :
         admin.collectLayoutReplies(
             id -> new DeclareLostRequest(id, status.layout().epoch(), nodeIds),

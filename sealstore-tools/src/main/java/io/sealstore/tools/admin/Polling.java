@@ -25,12 +25,35 @@ public final class Polling {
    */
   public static void waitUntil(Duration timeout, Condition condition)
       throws IOException, InterruptedException {
+    Optional<String> failure = pollCondition(timeout, condition);
+    if (failure.isPresent()) {
+      throw new IOException(failure.get());
+    }
+  }
+
+  /**
+   * Like {@link #waitUntil}, for a {@code condition} that requests a change. A node may carry that
+   * out after {@code timeout}, so the failure is an unknown outcome.
+   *
+   * @param remedy tells the operator how to resolve that outcome
+   */
+  static void waitForChange(Duration timeout, String remedy, Condition condition)
+      throws IOException, InterruptedException {
+    Optional<String> failure = pollCondition(timeout, condition);
+    if (failure.isPresent()) {
+      throw new IncompleteCommandException(
+          failure.get() + ". The request may still take effect; " + remedy, null);
+    }
+  }
+
+  private static Optional<String> pollCondition(Duration timeout, Condition condition)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     long lastReportNanos = startNanos;
     Optional<String> pendingReason = condition.findPendingReason();
     while (pendingReason.isPresent()) {
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
-        throw new IOException(
+        return Optional.of(
             "timeoutSeconds=" + timeout.toSeconds() + " elapsed: " + pendingReason.get());
       }
       if (System.nanoTime() - lastReportNanos > REPORT_INTERVAL.toNanos()) {
@@ -40,5 +63,6 @@ public final class Polling {
       Thread.sleep(INTERVAL);
       pendingReason = condition.findPendingReason();
     }
+    return Optional.empty();
   }
 }

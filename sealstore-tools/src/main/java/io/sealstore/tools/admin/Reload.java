@@ -114,11 +114,11 @@ public final class Reload {
             .toList();
     List<String> failures = replies.stream().flatMap(reply -> reply.join().stream()).toList();
     if (!failures.isEmpty()) {
-      throw new IOException(
-          (isDryRun
-                  ? "no node has reloaded:\n"
-                  : "repeat the reload, which failed on some nodes:\n")
-              + String.join("\n", failures));
+      String details = String.join("\n", failures);
+      throw isDryRun
+          ? new IOException("no node has reloaded:\n" + details)
+          : new IncompleteCommandException(
+              "repeat the reload, which failed on some nodes:\n" + details, null);
     }
   }
 

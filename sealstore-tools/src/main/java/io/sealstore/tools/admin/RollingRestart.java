@@ -134,7 +134,8 @@ public final class RollingRestart {
     supervisor.prepareStop(nodeId);
     Optional<String> failure = admin.sendCommand(nodeId, RestartRequest::new).join();
     if (failure.isPresent()) {
-      throw new IOException(failure.get());
+      throw new IncompleteCommandException(
+          failure.get() + ". The node may still stop; see 'sealstore status'", null);
     }
   }
 

@@ -35,15 +35,15 @@ public final class UpgradeFinalization {
           throw new IOException("nothing was changed: " + refusal.get());
         }
       }
-      admin.waitForStatus(
+      admin.waitForChange(
           timeout,
+          "repeat this command, and roll no node back",
           status -> {
             if (status.layout().clusterVersion() >= version) {
               return Optional.empty();
             }
             admin.sendToLayoutNodes(id -> new FinalizeRequest(id, version, /* isDryRun= */ false));
-            return Optional.of(
-                "no epoch has clusterVersion=" + version + " yet; repeat this command");
+            return Optional.of("no epoch has clusterVersion=" + version + " yet");
           });
     }
     return new Result(layout.clusterVersion(), version);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -22,6 +23,9 @@ public final class BackupSeries {
   private static final String LOCK_NAME = "continuous.lock";
   private static final String GENERATION_PREFIX = "generation-";
   private static final Pattern GENERATION_NAME = Pattern.compile(GENERATION_PREFIX + "[0-9]{9}");
+
+  /** Before the name of the newest generation, it names an empty file that outlasts its loss. */
+  private static final String NEWEST_PREFIX = "newest-";
 
   /** A complete backup, as of the reading of its manifest. */
   public record Generation(BackupDirectory directory, BackupManifest manifest) {
@@ -154,6 +158,20 @@ public final class BackupSeries {
     return listCompleteDirectories().getLast().equals(generation.directory());
   }
 
+  /** Follows a manifest of {@code directory}. Only the first marker needs free space. */
+  void markNewestGeneration(BackupDirectory directory) throws IOException {
+    Path marker = path.resolve(NEWEST_PREFIX + directory.path().getFileName());
+    if (Files.exists(marker)) {
+      return;
+    }
+    Optional<Path> previous = findNewestMarker();
+    if (previous.isPresent()) {
+      DurableFiles.renameFile(previous.get(), marker);
+    } else {
+      DurableFiles.createFile(marker).close();
+    }
+  }
+
   /** None of the incomplete generations may be in use. */
   void deleteIncompleteGenerations() throws IOException {
     List<BackupDirectory> completeDirectories = listCompleteDirectories();
@@ -219,8 +237,27 @@ public final class BackupSeries {
   }
 
   private List<BackupDirectory> listReadableDirectories() throws IOException {
-    List<BackupDirectory> directories = listCompleteDirectories();
+    // The marker follows a manifest, so it is read first.
+    Optional<Path> marker = findNewestMarker();
+    List<BackupDirectory> directories = new ArrayList<>(listCompleteDirectories());
+    marker
+        .map(file -> file.getFileName().toString().substring(NEWEST_PREFIX.length()))
+        .map(path::resolve)
+        .filter(
+            newest -> directories.isEmpty() || newest.compareTo(directories.getLast().path()) > 0)
+        .ifPresent(lost -> directories.add(new BackupDirectory(lost)));
     return directories.isEmpty() ? List.of(new BackupDirectory(path)) : directories;
+  }
+
+  private Optional<Path> findNewestMarker() throws IOException {
+    if (!Files.isDirectory(path)) {
+      return Optional.empty();
+    }
+    try (Stream<Path> paths = Files.list(path)) {
+      return paths
+          .filter(file -> file.getFileName().toString().matches(NEWEST_PREFIX + GENERATION_NAME))
+          .max(Comparator.naturalOrder());
+    }
   }
 
   /** A series of version 0.3.0 marks its finished generations instead of the unfinished ones. */

@@ -210,6 +210,7 @@ public final class ContinuousBackup {
           // A commit that a full disk did not take can make a generation obsolete too.
           deleteObsoleteGenerations(end.timeMillis(), writer.getSummary());
         }
+        series.markNewestGeneration(writer.getDirectory());
         needsGeneration = false;
         keepLogAfter(manifest);
         if (successor != null) {
@@ -257,6 +258,7 @@ public final class ContinuousBackup {
       try {
         if (writer.hasCopied(previousEnd)) {
           var _ = writer.commitThrough(end);
+          series.markNewestGeneration(writer.getDirectory());
           requireNonNull(current).close();
           current = writer;
           successor = null;

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
@@ -52,6 +53,9 @@ public final class LogTableSource implements TableExport.Source {
     directory.deleteOnExit();
     BackupManifest manifest =
         new Backup(config, directory, /* base= */ null, progress).runBackup(null);
+    if (manifest.endsInRestore()) {
+      throw new IOException(Refusal.RESTORE_DETAIL);
+    }
     List<Key> tableKeys = tables.stream().map(Key::ofScannedTable).toList();
     new BackupReplay(directory, manifest, settings, progress)
         .replayThrough(

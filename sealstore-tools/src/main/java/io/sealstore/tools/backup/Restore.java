@@ -68,9 +68,9 @@ public final class Restore {
             new BackupReplay(
                 point.generation().directory(), point.generation().manifest(), settings, progress);
         var takeover = new RestoreTakeover(config, client, progress);
-        boolean isAwaited =
-            admin.fetchLayout().history().awaitsRestore() && !takeover.hasExclusiveFence();
-        if (start == null && !isAwaited) {
+        String awaitedId =
+            start == null ? RestoreStart.beginInAwaitingCluster(client, admin, takeover) : null;
+        if (start == null && awaitedId == null) {
           watcher.releaseLease();
           // A damaged backup must not end a restore that still runs.
           var _ = replay.replayThrough(position, (_, _) -> {});
@@ -88,8 +88,8 @@ public final class Restore {
                         client.fetchLatestPosition().getOffset() + 1);
                 if (start != null) {
                   writer.requireFence(start.setFence());
-                } else if (isAwaited) {
-                  writer.requireFence(RestoreStart.setAwaitedFence(client));
+                } else if (awaitedId != null) {
+                  writer.requireFence(RestoreStart.setAwaitedFence(client, awaitedId));
                 }
                 watcher.releaseLease();
                 advanceOffsets(admin, writer, startOffset);

@@ -6,6 +6,7 @@ import io.sealstore.tools.backup.BackupSeries.Generation;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -78,11 +79,16 @@ public record RestorePoint(
         generations.reversed().stream()
             .filter(generation -> condition.test(generation.manifest().getRange()))
             .toList();
+    if (!candidates.isEmpty()
+        && candidates.stream().allMatch(generation -> generation.manifest().endsInRestore())) {
+      throw new IllegalArgumentException(
+          "%s is within an incomplete restore; the backup has %s"
+              .formatted(target, BackupSeries.mergeRanges(generations)));
+    }
     // If all candidates are truncated, the replay of the newest names the file.
     return candidates.stream()
-        .filter(generation -> generation.findFileSizeFailure().isEmpty())
-        .findFirst()
-        .or(() -> candidates.stream().findFirst())
+        .filter(generation -> !generation.manifest().endsInRestore())
+        .min(Comparator.comparing(generation -> generation.findFileSizeFailure().isPresent()))
         .orElseThrow(() ->
             new IllegalArgumentException(
                 target

@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,13 +98,39 @@ final class RestoreStart {
     throw createWriteFailure();
   }
 
+  /**
+   * Returns the transaction id for {@link #setAwaitedFence}, or null unless the layout excludes all
+   * clients and no restore has begun. The id fixes a snapshot that precedes both checks, so replay
+   * refuses the fence after any later write, however long this process is suspended.
+   */
+  static @Nullable String beginInAwaitingCluster(
+      SealstoreClient client, ClusterAdmin admin, RestoreTakeover takeover) throws IOException {
+    String transactionId =
+        client.getAsyncClient().createTransactionId(TransactionOptions.DEFAULT).join();
+    return admin.fetchLayout().history().awaitsRestore() && !takeover.hasExclusiveFence()
+        ? transactionId
+        : null;
+  }
+
   /** Like {@link #setFence}, in a cluster whose layout has excluded all clients so far. */
-  static long setAwaitedFence(SealstoreClient client) {
+  static long setAwaitedFence(SealstoreClient client, String transactionId) throws IOException {
     long value = drawFenceValue();
-    var _ =
-        client.commitConditionally(
-            Map.of(),
-            writes -> writes.addToCounter(RestoreFence.COUNTER_NAME, value, value, value));
+    try {
+      var _ =
+          client
+              .getAsyncClient()
+              .commitConditionally(
+                  TransactionOptions.DEFAULT,
+                  transactionId,
+                  List.of(),
+                  writes -> writes.addToCounter(RestoreFence.COUNTER_NAME, value, value, value))
+              .join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "nothing was restored, and another restore may have begun since this one started: "
+              + e.getMessage(),
+          e);
+    }
     return value;
   }
 

@@ -12,6 +12,7 @@ import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.replay.RestoreFence;
 import java.math.BigInteger;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -58,6 +60,7 @@ public final class BulkWriter implements AutoCloseable {
   private final ClientPool pool;
   private final BiConsumer<List<BulkRecord>, Position> commitListener;
   private final List<WriteQueue> queues = new ArrayList<>();
+  private final AtomicLong committedLogId = new AtomicLong(LogIds.NONE);
 
   /**
    * The value of the {@link RestoreFence} that each transaction requires, or 0 outside a restore.
@@ -169,8 +172,21 @@ public final class BulkWriter implements AutoCloseable {
     TransactionResult<Boolean> result;
     do {
       result = client.runTransaction(OPTIONS, body::apply).join();
+      checkLog(client.getLogId());
     } while (!result.value());
     return result.position();
+  }
+
+  /**
+   * A client follows a restore or a forced failover, after which earlier batches can be missing.
+   */
+  private void checkLog(long logId) {
+    long firstLogId = committedLogId.compareAndExchange(LogIds.NONE, logId);
+    if (LogIds.areConflicting(firstLogId, logId)) {
+      throw new CompletionException(
+          new IllegalStateException(
+              "the cluster was restored or has failed over, which can lose the earlier batches"));
+    }
   }
 
   /** The result is false if a counter needs another transaction to reach its value. */

@@ -3,10 +3,12 @@ package io.sealstore.tools.security;
 import io.sealstore.Key;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.SealstoreException;
 import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.IncompleteCommandException;
 import io.sealstore.tools.admin.PeerCluster;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.Credentials;
@@ -91,7 +93,7 @@ public final class SettingsAdmin implements AutoCloseable {
    * its puts meanwhile, and after an interruption until a repeat has finished. Overlapping calls
    * share one drop, and none deletes anything once another has finished it.
    */
-  public long dropTable(String table) {
+  public long dropTable(String table) throws IncompleteCommandException {
     Key.checkTable(table);
     var deleter = new TableDeleter(client, table);
     SettingsRecord.Plan plan = record.createPlan("the drop of table=" + table);
@@ -101,6 +103,19 @@ public final class SettingsAdmin implements AutoCloseable {
     long version =
         record.commitChange(plan, settings -> settings.withDrop(table, /* isRunning= */ true));
     var _ = startConfirmation(version).awaitUnconfirmedNames();
+    try {
+      var _ = startConfirmation(finishDrop(table, plan, deleter)).awaitUnconfirmedNames();
+    } catch (SealstoreException e) {
+      throw new IncompleteCommandException(
+          "the drop of table=%s has begun, and refuses its puts until you repeat it: %s"
+              .formatted(table, e.getMessage()),
+          e);
+    }
+    return deleter.getDeletedCount();
+  }
+
+  /** Returns a version of the settings without the drop. */
+  private long finishDrop(String table, SettingsRecord.Plan plan, TableDeleter deleter) {
     SettingsRecord.Snapshot snapshot = record.fetchSnapshot();
     while (snapshot.settings().droppedTables().contains(table)) {
       if (deleter.tryDeleteAll(snapshot.createPrecondition())) {
@@ -109,8 +124,7 @@ public final class SettingsAdmin implements AutoCloseable {
       }
       snapshot = record.fetchSnapshot();
     }
-    var _ = startConfirmation(snapshot.version()).awaitUnconfirmedNames();
-    return deleter.getDeletedCount();
+    return snapshot.version();
   }
 
   @Override
