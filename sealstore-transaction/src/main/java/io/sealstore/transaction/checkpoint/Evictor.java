@@ -107,30 +107,23 @@ final class Evictor {
   /** The buckets that scans have loaded. They go first, so that scans displace little else. */
   private final Queue<Integer> scannedBuckets = new ArrayDeque<>();
 
-  private final long[] dirtyBytesByBucket = new long[BucketRange.BUCKET_COUNT];
-  private final long[] dueBytesByBucket = new long[BucketRange.BUCKET_COUNT];
+  private final KeptPartitions kept = new KeptPartitions();
   private IntPredicate isBucketLoaded = _ -> true;
   private @Nullable EvictionSweep sweep;
   private Pressure pressure = Pressure.NONE;
   private int nextBucket;
   private long usedBytes;
-  private long dirtyBytes;
-
-  /** The size of the clean partitions that the hand has left for their purges. */
-  private long dueBytes;
-
   private long dueMillis;
   private DueLoads dueLoads = DueLoads.STARTED;
   private long passFreedBytes;
   private long passStepCount;
   private long nextPassNanos;
-  private long passStartBytes;
   private long stallNanos;
   private boolean isFullPass;
   private boolean isMeasuring;
   private boolean isSweepOutOfTurn;
 
-  /** Whether the last pass found that not even a checkpoint would end an excess over the limit. */
+  /** Whether the last pass found that the unevictable data alone exceeds the limit. */
   private boolean isStuck;
 
   private boolean isStopped;
@@ -199,7 +192,8 @@ final class Evictor {
   boolean needsCheckpoint(long logBytes) {
     return isUrgent()
         || (pressure == Pressure.HIGH
-            && Math.min(dirtyBytes, logBytes) >= MIN_CHECKPOINT_SHARE * settings.limitBytes());
+            && Math.min(kept.getDirtyBytes(), logBytes)
+                >= MIN_CHECKPOINT_SHARE * settings.limitBytes());
   }
 
   /** Returns whether commits or purges wait for a checkpoint. */
@@ -207,7 +201,7 @@ final class Evictor {
     boolean lacksMemory =
         usedBytes > settings.limitBytes()
             || (dueLoads == DueLoads.LACK_MEMORY && getFreeDueBytes() > getFreeBytes());
-    return (lacksMemory && !isStuck && dirtyBytes > 0)
+    return (lacksMemory && !isStuck && kept.getDirtyBytes() > 0)
         || (!hasRoomForWrites() && partitions.getDeferredBytes() > 0);
   }
 
@@ -304,7 +298,8 @@ final class Evictor {
     }
     // Unless a checkpoint or a purge will make room, one partition is loaded whatever its size.
     boolean isIdle =
-        getFreeBytes() > 0 && (pressure != Pressure.HIGH || dueBytes + dirtyBytes == 0);
+        getFreeBytes() > 0
+            && (pressure != Pressure.HIGH || kept.getDueBytes() + kept.getDirtyBytes() == 0);
     dueLoads =
         loader.loadDuePartitions(dueMillis, Math.min(getFreeBytes(), getFreeDueBytes()), isIdle);
   }
@@ -315,7 +310,7 @@ final class Evictor {
 
   /** Only at the highest pressure does the hand evict due partitions, and count all of them. */
   private long getFreeDueBytes() {
-    return settings.getMaxDueBytes() - (pressure == Pressure.HIGH ? dueBytes : 0);
+    return settings.getMaxDueBytes() - (pressure == Pressure.HIGH ? kept.getDueBytes() : 0);
   }
 
   private long computeMaxDueBytes(int bucket) {
@@ -323,7 +318,7 @@ final class Evictor {
       return 0;
     }
     return pressure == Pressure.HIGH
-        ? getFreeDueBytes() + dueBytesByBucket[bucket]
+        ? getFreeDueBytes() + kept.getDueBytes(bucket)
         : Long.MAX_VALUE;
   }
 
@@ -423,7 +418,7 @@ final class Evictor {
     int bucket = current.getBucket();
     int visitCount = 0;
     if (state.store().getBucketRecordCount(bucket) == 0) {
-      recordKeptBytes(current);
+      kept.recordSweep(current);
     } else if (isBucketLoaded.test(bucket)
         && catalog.getCheckpoint(bucket).offset() <= listener.getKnownOffset()
         && !inUse.containsBucket(bucket)
@@ -432,7 +427,7 @@ final class Evictor {
       if (!current.isFinished()) {
         return visitCount;
       }
-      recordKeptBytes(current);
+      kept.recordSweep(current);
     }
     sweep = null;
     if (!isSweepOutOfTurn) {
@@ -461,14 +456,6 @@ final class Evictor {
       scannedBuckets.remove();
     }
     addDueBuckets(range);
-  }
-
-  private void recordKeptBytes(EvictionSweep finished) {
-    int bucket = finished.getBucket();
-    dirtyBytes += finished.getDirtyBytes() - dirtyBytesByBucket[bucket];
-    dirtyBytesByBucket[bucket] = finished.getDirtyBytes();
-    dueBytes += finished.getDueBytes() - dueBytesByBucket[bucket];
-    dueBytesByBucket[bucket] = finished.getDueBytes();
   }
 
   private int evictPartitions(EvictionSweep current, PartitionsInUse inUse, int maxVisitCount) {
@@ -503,10 +490,7 @@ final class Evictor {
   private void finishPass() {
     nextBucket = 0;
     if (isFullPass && unvisitedBuckets.isEmpty()) {
-      // What was written behind the hand is dirty too, although it has not been counted.
-      long keptBytes = Math.min(usedBytes, passStartBytes - passFreedBytes);
-      long transientBytes = dirtyBytes + dueBytes + partitions.getDeferredBytes();
-      isStuck = keptBytes - transientBytes > settings.limitBytes();
+      isStuck = kept.computeUnevictableBytes(partitions, buckets) > settings.limitBytes();
       boolean isUseful = passFreedBytes > MIN_PASS_SHARE * settings.limitBytes();
       nextPassNanos =
           environment.getNanoTime() + (isUseful ? 0 : (1 + passStepCount) * PAUSE_NANOS_PER_STEP);
@@ -526,7 +510,6 @@ final class Evictor {
     dueBuckets.set(buckets.from(), buckets.to());
     unvisitedBuckets.set(buckets.from(), buckets.to());
     isFullPass = true;
-    passStartBytes = usedBytes;
     passFreedBytes = 0;
     passStepCount = 0;
   }

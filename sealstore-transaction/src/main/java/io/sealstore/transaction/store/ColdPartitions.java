@@ -79,6 +79,11 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     return evictedBuckets[bucket] == null;
   }
 
+  /** Returns the size of the keys, values and headers of the records that are in memory. */
+  public long getResidentBytes(int bucket) {
+    return store.getTotals().getResidentBytes(bucket);
+  }
+
   /** Returns the size of the evicted hashes and of the deferred mutations. */
   public long getSizeBytes() {
     return allocator.getAllocatedBytes() + getDeferredBytes();

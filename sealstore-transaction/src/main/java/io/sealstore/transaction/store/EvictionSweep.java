@@ -33,6 +33,7 @@ public final class EvictionSweep {
   private boolean isFinished;
   private long dirtyBytes;
   private long dueBytes;
+  private boolean hasUnevictablePartition;
   private int visitCount;
 
   // Of the partition that is being examined.
@@ -67,6 +68,11 @@ public final class EvictionSweep {
   /** Returns the size of the passed partitions that stay only for their purges. */
   public long getDueBytes() {
     return dueBytes;
+  }
+
+  /** Returns whether it has passed a partition of a system table, or one that is too large. */
+  public boolean hasUnevictablePartition() {
+    return hasUnevictablePartition;
   }
 
   /**
@@ -117,8 +123,10 @@ public final class EvictionSweep {
       while (to < heads.size() && heads.get(to).key().partitionHash == hash) {
         to++;
       }
-      if (!rule.isInUse().test(hash)) {
-        visitPartition(hash, heads.subList(from, to), rule, cleanSnapshot);
+      // Only a nearly full memory needs to know whether a partition in use is dirty or too large.
+      boolean isInUse = rule.isInUse().test(hash);
+      if (!isInUse || rule.mayRaiseHorizon()) {
+        visitPartition(hash, heads.subList(from, to), isInUse, rule, cleanSnapshot);
       }
     }
     isFinished = Long.compareUnsigned(coveredHash, lastHash) >= 0;
@@ -140,7 +148,8 @@ public final class EvictionSweep {
     return heads;
   }
 
-  private void visitPartition(long hash, List<Head> heads, EvictionRule rule, long cleanSnapshot) {
+  private void visitPartition(
+      long hash, List<Head> heads, boolean isInUse, EvictionRule rule, long cleanSnapshot) {
     sizeBytes = 0;
     maxVersion = 0;
     minExpiryMillis = Validity.NEVER;
@@ -149,6 +158,7 @@ public final class EvictionSweep {
     LogTime time = store.getLogTime();
     for (Head head : heads) {
       if (Key.isInSystemTable(head.key().bytes, 0) || !examineHead(head.block(), rule, time)) {
+        hasUnevictablePartition = true;
         return;
       }
     }
@@ -156,7 +166,7 @@ public final class EvictionSweep {
       dirtyBytes += sizeBytes;
     } else if (isDue && dueBytes < rule.maxDueBytes()) {
       dueBytes += sizeBytes;
-    } else if (maxVersion <= store.getHorizon() || rule.mayRaiseHorizon()) {
+    } else if (!isInUse && (maxVersion <= store.getHorizon() || rule.mayRaiseHorizon())) {
       store.discardSnapshotsBelow(maxVersion);
       evictedDigest = 0;
       heads.forEach(
@@ -185,6 +195,7 @@ public final class EvictionSweep {
     if (!RecordIndex.isPartitionHeader(head)) {
       return examineRecord(head, rule, time);
     }
+    sizeBytes += SlabAllocator.roundUpSize(Records.getSizeBytes(head)) + INDEX_BYTES_PER_RECORD;
     return store
         .getIndex()
         .getOrderedIndex()

@@ -39,6 +39,9 @@ final class RecordTotals {
   /** Per bucket, the part of its digest that belongs to evicted records. */
   private final long[] evictedDigests = new long[BucketRange.BUCKET_COUNT];
 
+  /** The same for its size, with the headers. */
+  private final long[] evictedBytes = new long[BucketRange.BUCKET_COUNT];
+
   private final List<VerifyingCursor> cursors = new ArrayList<>();
   private byte[] valueBuffer = KeySlice.NO_BYTES;
   private long digest;
@@ -86,12 +89,14 @@ final class RecordTotals {
     long valueHash = RecordChecksums.verifyValue(record, valueBuffer, 0);
     long recordDigest =
         hashRecord(key, Records.getVersion(record), valueHash, Records.getExpiryMillis(record));
-    addEvictedDigest(key, recordDigest);
+    addEvictedRecord(
+        1, key, recordDigest, Records.getValueSize(record), Records.getExpiryMillis(record));
     return recordDigest;
   }
 
-  void reloadRecord(KeySlice key, long version, long valueHash, long expiryMillis) {
-    addEvictedDigest(key, -hashRecord(key, version, valueHash, expiryMillis));
+  void reloadRecord(KeySlice key, long version, long valueHash, int valueSize, long expiryMillis) {
+    addEvictedRecord(
+        -1, key, hashRecord(key, version, valueHash, expiryMillis), valueSize, expiryMillis);
   }
 
   /** Throws unless exactly the evicted records of {@code bucket} have returned. */
@@ -124,6 +129,12 @@ final class RecordTotals {
     return getBucketField(bucket, DATA_BYTES);
   }
 
+  long getResidentBytes(int bucket) {
+    return getBucketDataBytes(bucket)
+        + Records.HEADER_BYTES * getBucketRecordCount(bucket)
+        - evictedBytes[bucket];
+  }
+
   long getDigest() {
     return digest;
   }
@@ -143,8 +154,12 @@ final class RecordTotals {
     NativeMemory.copyToArray(Records.getValueAddress(record), valueBuffer, 0, valueSize);
   }
 
-  private void addEvictedDigest(KeySlice key, long digestDelta) {
+  private void addEvictedRecord(
+      long sign, KeySlice key, long recordDigest, int valueSize, long expiryMillis) {
     int bucket = BucketRange.getBucket(key.partitionHash);
+    int expiryBytes = expiryMillis == Mutation.NO_EXPIRY ? 0 : Long.BYTES;
+    evictedBytes[bucket] += sign * (Records.HEADER_BYTES + key.getSize() + valueSize + expiryBytes);
+    long digestDelta = sign * recordDigest;
     evictedDigests[bucket] += digestDelta;
     for (int index = 0; index < cursors.size(); index++) {
       cursors.get(index).recordEviction(bucket, key, digestDelta);

@@ -214,7 +214,7 @@ final class RecordWriter {
     long valueHash = RecordChecksums.hashValue(key.bytes, write.valueOffset, write.valueSize);
     RecordChecksums.writeChecksums(record, key, valueHash);
     if (write.kind == Kind.RELOAD) {
-      totals.reloadRecord(key, write.position, valueHash, write.expiryMillis);
+      totals.reloadRecord(key, write.position, valueHash, write.valueSize, write.expiryMillis);
     } else {
       totals.addRecord(key, write.position, valueHash, write.valueSize, write.expiryMillis);
     }
