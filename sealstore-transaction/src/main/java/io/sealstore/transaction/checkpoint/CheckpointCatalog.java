@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -218,7 +217,11 @@ final class CheckpointCatalog {
   Checkpoint getBase(BucketRange buckets) {
     long startOffset =
         listSources(buckets).stream().mapToLong(Source::getStartOffset).min().orElseThrow();
-    return Objects.requireNonNull(tablesByStart.floorEntry(startOffset)).getValue();
+    var tables = tablesByStart.floorEntry(startOffset);
+    if (tables == null) {
+      throw new MalformedDataException("no tables precede a slice with startOffset=" + startOffset);
+    }
+    return tables.getValue();
   }
 
   Checkpoint getNewestTables() {

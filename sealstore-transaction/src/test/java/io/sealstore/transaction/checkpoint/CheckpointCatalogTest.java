@@ -1,8 +1,11 @@
 package io.sealstore.transaction.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
@@ -51,6 +54,17 @@ class CheckpointCatalogTest {
     assertThat(decoded.getBase(HIGH).offset()).isEqualTo(8);
     assertThat(decoded.getReplayOffset(HIGH)).isEqualTo(6);
     assertThat(decoded.getReplayOffset(LOW)).isEqualTo(11);
+  }
+
+  @Test
+  void rejectsAnchorWhoseSlicePrecedesAllTables() {
+    var header = new ManifestHeader(BucketRange.ALL, /* startOffset= */ -1, 0, 0);
+    var manifest = new FileManifest(header, /* generation= */ 1, /* isFull= */ true, List.of());
+    var slice = new CheckpointCatalog.Checkpoint(manifest, /* epoch= */ 1, /* offset= */ 5);
+    byte[] anchor =
+        RecordCodec.encode(new CheckpointCatalog.AnchorContents(3, List.of(), List.of(slice)));
+
+    assertThatThrownBy(() -> catalog.addAnchor(anchor)).isInstanceOf(MalformedDataException.class);
   }
 
   @Test
