@@ -15,4 +15,4 @@ We first blamed the oracle. It was right: by the [rules for repeats](../../../do
 **Fix.** In [the client](../requests/clients-free-key-returns-old-duplicate.md). `RepeatOracle` is also stricter than before. It accepts the duplicate of an expired key only for a commit that a call of the same request has made or was told of,
 and only after the log has found the limit of that same key passed. A commit and "forgotten" now answer a request too.
 
-**Test.** Those of the client's fix, and the mutant `answered-key-stays-duplicate`.
+**Test.** Those of the client's fix, and `RepeatOracleTest`. The mutant `answered-key-stays-duplicate` survives the mutation check's random seeds, so a scenario catches it.
