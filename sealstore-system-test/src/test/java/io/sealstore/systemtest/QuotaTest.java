@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
@@ -127,6 +128,7 @@ class QuotaTest {
       putRecords(client, "booking", 1);
       client.commitConditionally(Map.of(), writes -> writes.delete(key));
     }
+    assertResubmissionIsRefused(Key.of("click-c", "p"));
     assertThat(findTable("click-a").orElseThrow().get("quotaBytes").asLong()).isEqualTo(50_000);
     assertThat(runPython("read-write", "click-a")).contains("quota_exceeded");
     secure.runCommand("table drop click-a").assertSuccess();
@@ -136,6 +138,25 @@ class QuotaTest {
         .runCommand("table quota click-* --remove")
         .assertFailure("not one of those with a quota");
     secure.runCommand("table quota click-a --bytes=-1").assertFailure("negative");
+  }
+
+  /** The paused gateway leaves the first copy unanswered, and refuses it when it resumes. */
+  private static void assertResubmissionIsRefused(Key key) throws Exception {
+    ClientConfig config =
+        ClientConfig.load(secure.cluster().getClusterFile()).withPreferredGateway("gateway-1");
+    try (SealstoreClient client = SealstoreClient.connect(config)) {
+      AsyncTransaction transaction =
+          client.getAsyncClient().beginTransaction(DEFAULT.withTimeout(ProcessCluster.TIMEOUT));
+      transaction.get(key).join();
+      transaction.put(key, VALUE);
+      secure.cluster().getNodeProcess("gateway-1").sendSignal("STOP");
+      try {
+        assertThatThrownBy(() -> transaction.commit().join())
+            .hasMessageContaining("QUOTA_EXCEEDED");
+      } finally {
+        secure.cluster().getNodeProcess("gateway-1").sendSignal("CONT");
+      }
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.Precondition;
+import io.sealstore.client.ReadMode;
 import io.sealstore.client.SnapshotClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
@@ -95,7 +96,8 @@ final class CommitHandler {
     }
     return release
         .thenCompose(_ ->
-            Options.bindClient(client.get(), request.options()).runTransaction(options, function))
+            Options.bindClient(client.get(), request.options())
+                .runTransaction(options.withReadMode(ReadMode.BARRIER), function))
         .exceptionallyCompose(
             failure -> CompletableFuture.failedStage(convertFailure(request, failure)))
         .thenApply(result ->

@@ -69,7 +69,7 @@ final class LostAttempts {
         failure.getCode() == ErrorCode.OVERLOADED
             ? key != null
             : failure.getCode() == ErrorCode.CONFLICT && hasMetReservation(cause);
-    if (failure.getCode() != ErrorCode.CONFLICT && !hasMetQueue) {
+    if (failure.getCode() != ErrorCode.CONFLICT && !(hasMetQueue && state != null)) {
       return error;
     }
     return state == null ? failure : failure.withRetry(state.recordFailedCommit(key, hasMetQueue));

@@ -8,11 +8,13 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Retry.Cause;
 import io.sealstore.client.SnapshotClient.Snapshot;
 import io.sealstore.client.SnapshotClient.TableCursor;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.json.Json;
+import io.sealstore.http.server.ErrorCode;
 import io.sealstore.http.server.HttpFailure;
 import io.sealstore.http.server.HttpFailure.Retry;
 import java.nio.ByteBuffer;
@@ -30,6 +32,21 @@ class RetryStateTest {
 
   private String token;
   private int remainingMillis = 10_000;
+
+  @Test
+  void keepsOutcomeUnknownIfNoRetryFollowsRefusalAtHotKey() {
+    Throwable unknown =
+        new OutcomeUnknownException("id", "")
+            .initCause(new NotAppliedException(Reason.OVERLOADED, KEY, ""));
+
+    Throwable error =
+        LostAttempts.handleCommit(failedFuture(unknown), /* state= */ null, /* hasFirstId= */ false)
+            .toCompletableFuture()
+            .exceptionNow();
+
+    assertThat(HttpFailure.fromThrowable(error, /* canWrite= */ true).toBody())
+        .matches(body -> body.outcome().equals("unknown") && body.cause() == ErrorCode.OVERLOADED);
+  }
 
   @Test
   void queuesFastTransactionAfterTwelveLosses() {

@@ -1,5 +1,6 @@
 package io.sealstore.server.access;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
@@ -8,6 +9,8 @@ import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 
 /**
@@ -16,6 +19,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
  */
 final class RequestRate {
   private static final double NANOS_PER_SECOND = 1e9;
+  private static final Key IDEMPOTENCY_TABLE = IdempotencyRecord.listPartitions().getFirst();
 
   final long requestsPerSecond;
   private double tokenCount;
@@ -51,6 +55,15 @@ final class RequestRate {
   /** A refusal of these would leave an outcome unknown. */
   private static boolean decidesOutcome(Message request) {
     return request instanceof CloseKeyRequest
-        || (request instanceof CommitRequest commit && commit.isResubmission());
+        || (request instanceof CommitRequest commit && commit.isResubmission())
+        || (request instanceof ReadRequest read && startsLookup(read));
+  }
+
+  /** A lookup reads the record of its idempotency key, or without keys asks for the log's id. */
+  private static boolean startsLookup(ReadRequest read) {
+    return read.keys().isEmpty()
+        ? read.priority() == Priority.HIGH
+        : read.keys().size() == 1
+            && IDEMPOTENCY_TABLE.hasSameTable(read.keys().getFirst().getEncoded());
   }
 }

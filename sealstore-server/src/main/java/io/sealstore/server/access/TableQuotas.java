@@ -54,10 +54,13 @@ final class TableQuotas {
     requestSizes();
   }
 
-  /** Returns why {@code commit} is refused, or null. Only the log answers a resubmission. */
+  /**
+   * Returns why {@code commit} is refused, or null. The client of a refused resubmission cancels
+   * its record.
+   */
   @Nullable String findExcess(CommitRequest commit) {
     TransactionRecord record = commit.transaction();
-    for (int index = 0; index < fullTables.size() && !commit.isResubmission(); index++) {
+    for (int index = 0; index < fullTables.size(); index++) {
       PartitionPredicate isFull = fullTables.get(index).predicate();
       if (record.hasWriteInto(isFull) && canGrow(record, isFull)) {
         return fullTables.get(index).detail();

@@ -3,9 +3,11 @@ package io.sealstore.server.access;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -40,6 +42,16 @@ class RequestRateTest {
         new CommitRequest(1, Priority.HIGH, /* isResubmission= */ true, cancellation, List.of());
 
     assertThat(countAdmitted(lookup, /* nowMillis= */ 0)).isEqualTo(100);
+    var selector = FIRST_READ.selector();
+    List<Key> recordKey = List.of(IdempotencyRecord.createKey("payment"));
+    assertThat(countAdmitted(new ReadRequest(1, Priority.HIGH, selector, List.of()), 0))
+        .isEqualTo(100);
+    assertThat(countAdmitted(new ReadRequest(1, Priority.NORMAL, selector, recordKey), 0))
+        .isEqualTo(100);
+    assertThat(
+            countAdmitted(
+                new ReadRequest(1, Priority.HIGH, selector, List.of(Key.of("seat", "a"))), 0))
+        .isZero();
   }
 
   private long countAdmitted(Message request, long nowMillis) {

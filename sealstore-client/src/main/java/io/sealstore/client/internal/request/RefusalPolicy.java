@@ -11,6 +11,7 @@ final class RefusalPolicy {
   /** Fails {@code request} and returns true, or returns false if it must be sent again. */
   static boolean failIfFinal(Request request, Refusal refusal) {
     if (!request.isRefusalFinal()) {
+      request.handleRefusedCopy(refusal);
       return false;
     }
     Reason reason =

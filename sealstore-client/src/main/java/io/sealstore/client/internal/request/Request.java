@@ -118,6 +118,9 @@ public abstract class Request {
     return true;
   }
 
+  /** Receives a refusal that does not end the request, before its next copy is sent. */
+  protected void handleRefusedCopy(Refusal refusal) {}
+
   /** Returns whether a copy was given up without an answer, and so may still take effect. */
   protected final boolean hasUnansweredCopy() {
     return hasUnansweredCopy;

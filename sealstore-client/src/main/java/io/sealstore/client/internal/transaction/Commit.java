@@ -92,6 +92,9 @@ final class Commit extends Request {
   /** The position after which the idempotency key must be unwritten, if not the origin. */
   private long callStartPosition = NO_POSITION;
 
+  /** Why a quota has refused a resubmission, whose cancellation is then sent instead. */
+  private @Nullable String quotaDetail;
+
   private boolean isRefreshed;
   private long sendNanos;
 
@@ -216,6 +219,11 @@ final class Commit extends Request {
           new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0);
       return new ReadRequest(requestId, priority, selector, List.of());
     }
+    if (quotaDetail != null) {
+      var cancellation = TransactionRecord.ofCancellation(record.id(), record.originPosition());
+      return new CommitRequest(
+          requestId, priority, /* isResubmission= */ true, cancellation, List.of());
+    }
     return new CommitRequest(
         requestId,
         priority,
@@ -261,6 +269,13 @@ final class Commit extends Request {
   }
 
   @Override
+  protected void handleRefusedCopy(Refusal refusal) {
+    if (refusal.reason() == Refusal.Reason.QUOTA_EXCEEDED) {
+      quotaDetail = refusal.detail();
+    }
+  }
+
+  @Override
   protected void handleReply(ClientMessage message) {
     if (abortReply != null) {
       handleValidation((ValidateReply) message, abortReply);
@@ -286,6 +301,9 @@ final class Commit extends Request {
     } else if (outcome.isReserved() && isAboutToConflict(outcome.causeHash())) {
       reservedResendCount++;
       session.dispatcher.resendAfterBackoff(this);
+    } else if (outcome.verdict() == Verdict.CANCELLED && quotaDetail != null) {
+      releaseSlot(record.id());
+      listener.handleFailure(new NotAppliedException(Reason.QUOTA_EXCEEDED, null, quotaDetail));
     } else if (outcome.verdict() == Verdict.RESTORING) {
       releaseSlot(record.id());
       if (waitsForRestore()) {
@@ -431,6 +449,7 @@ final class Commit extends Request {
     session.lastCommit.forgetCommit();
     sendNanos = session.dispatcher.getRecentNanos();
     forgetUnansweredCopies();
+    quotaDetail = null;
     session.dispatcher.submitRequest(this);
   }
 

@@ -16,6 +16,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ record FixedIdConfirmation(
           Reason.CANCELLED,
           Reason.SNAPSHOT_TOO_OLD,
           Reason.INVALID_REQUEST,
+          Reason.PERMISSION_DENIED,
           Reason.ALREADY_REFUSED,
           Reason.IDEMPOTENCY_KEY_REUSED);
 
@@ -74,11 +76,26 @@ record FixedIdConfirmation(
         && CONFIRMED_REASONS.contains(refusal.getReason());
   }
 
+  /** An identity that may not even cancel its id gets the denial, and no unknown outcome. */
+  private static CompletableFuture<Outcome> confirmDenial(
+      CompletableFuture<?> result, Throwable lookupFailure) {
+    return result.<Outcome>handle((value, failure) -> {
+      throw new CompletionException(
+          isDenial(failure) && isDenial(lookupFailure.getCause()) ? failure : lookupFailure);
+    });
+  }
+
+  private static boolean isDenial(@Nullable Throwable failure) {
+    return failure instanceof NotAppliedException refusal
+        && refusal.getReason() == Reason.PERMISSION_DENIED;
+  }
+
   private CompletableFuture<TransactionResult<@Nullable Void>> lookUpOutcome(
       CompletableFuture<TransactionResult<@Nullable Void>> result) {
     long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
     return new OutcomeLookup(session, options.withTimeout(Duration.ofNanos(remainingNanos)), id)
         .fetchOutcome()
+        .exceptionallyCompose(failure -> confirmDenial(result, failure))
         .thenCompose(outcome -> {
           if (outcome.verdict() != Verdict.COMMITTED) {
             return result;

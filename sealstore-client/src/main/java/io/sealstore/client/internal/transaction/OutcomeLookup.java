@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionOptions;
@@ -110,6 +111,8 @@ final class OutcomeLookup extends Request {
 
   @Override
   protected void handleFailure(Reason reason, String detail) {
-    result.completeExceptionally(new OutcomeUnknownException(transactionId, detail));
+    result.completeExceptionally(
+        new OutcomeUnknownException(transactionId, detail)
+            .initCause(new NotAppliedException(reason, null, detail)));
   }
 }

@@ -195,6 +195,11 @@ final class TransactionRunner<T extends @Nullable Object>
         && canRetry()) {
       snapshotPolicy.requireBarrier();
       retryTransaction(new Retry(Retry.Cause.SNAPSHOT_TOO_OLD, Optional.empty()));
+    } else if (keyedCall != null
+        && failure instanceof NotAppliedException refusal
+        && refusal.getReason() == Reason.QUOTA_EXCEEDED) {
+      // The refused read has included the key, and a repeat needs no quota.
+      keyedCall.lookUpOutcome(() -> keyedCall.failCall(failure, attempt.writes));
     } else if (keyedCall != null) {
       keyedCall.failCall(failure, attempt.writes);
     } else {

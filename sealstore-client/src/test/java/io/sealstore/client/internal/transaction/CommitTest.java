@@ -56,6 +56,26 @@ class CommitTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final byte[] value = encodeText("held");
 
+  @ParameterizedTest
+  @EnumSource(names = {"COMMITTED", "CANCELLED"})
+  void cancelsResubmissionThatQuotaRefuses(Verdict verdict) {
+    var result =
+        cluster.client.commitConditionally(DEFAULT, List.of(), writes -> writes.put(KEY, value));
+    cluster.answerRead(SNAPSHOT);
+    TransactionRecord first = cluster.receiveRequest(CommitRequest.class).transaction();
+    cluster.disconnectGateway();
+    cluster.refuseRequest(CommitRequest.class, Refusal.Reason.QUOTA_EXCEEDED);
+
+    assertThat(cluster.answerCommit(verdict, 0, /* isFromLog= */ true).transaction())
+        .isEqualTo(TransactionRecord.ofCancellation(first.id(), first.originPosition()));
+    if (verdict == Verdict.COMMITTED) {
+      assertThat(getValue(result).position()).isEqualTo(new Position(POSITION));
+    } else {
+      assertThat(getFailure(result, NotAppliedException.class))
+          .hasMessageContaining("QUOTA_EXCEEDED");
+    }
+  }
+
   @Test
   void resendsBlindWriteThatMeetsReservation() {
     var transaction = cluster.client.beginTransaction(DEFAULT);
@@ -130,7 +150,7 @@ class CommitTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Refusal.Reason.class)
+  @EnumSource(names = "QUOTA_EXCEEDED", mode = EnumSource.Mode.EXCLUDE)
   void acceptsOnlyTheLogsAnswerAfterResubmission(Refusal.Reason reason) {
     var result = startBlindWrite();
     CommitRequest first = loseFirstCopy();

@@ -224,6 +224,25 @@ class FixedTransactionIdTest {
     assertThat(getFailure(unanswered, OutcomeUnknownException.class).isForgotten()).isFalse();
   }
 
+  @Test
+  void returnsCommitOfEarlierCopyAfterDenialOfItsTable() {
+    var result = startCommit(DEFAULT, createId());
+    cluster.refuseRequest(CommitRequest.class, Refusal.Reason.PERMISSION_DENIED);
+
+    assertThat(cluster.acceptCommit().transaction().isCancellation()).isTrue();
+    assertThat(getValue(result).position().value()).isEqualTo(POSITION);
+  }
+
+  @Test
+  void reportsDenialIfLookupIsDeniedToo() {
+    var result = startCommit(DEFAULT, createId());
+    cluster.refuseRequest(CommitRequest.class, Refusal.Reason.PERMISSION_DENIED);
+    cluster.refuseRequest(CommitRequest.class, Refusal.Reason.PERMISSION_DENIED);
+
+    assertThat(getFailure(result, NotAppliedException.class).getReason())
+        .isEqualTo(NotAppliedException.Reason.PERMISSION_DENIED);
+  }
+
   private String createId() {
     var id = cluster.client.createTransactionId(DEFAULT);
     cluster.answerRead(SNAPSHOT);

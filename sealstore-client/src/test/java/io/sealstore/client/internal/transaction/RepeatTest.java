@@ -366,6 +366,16 @@ class RepeatTest {
   }
 
   @Test
+  void returnsDuplicateAlthoughQuotaRefusesFirstRead() {
+    var result = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.QUOTA_EXCEEDED);
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.QUOTA_EXCEEDED);
+    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+
+    assertThat(getValue(result).isDuplicate()).isTrue();
+  }
+
+  @Test
   void returnsResultWithoutWritesToClientWithReadOnlyAccess() {
     var result =
         cluster.client.runTransaction(
