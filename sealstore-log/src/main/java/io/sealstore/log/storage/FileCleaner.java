@@ -20,6 +20,9 @@ import java.util.Set;
  * them (rule 17).
  */
 final class FileCleaner {
+  /** From this cluster version on, a standby's sequencer relies on no file from before a skip. */
+  private static final int SKIP_DELETION_VERSION = 6;
+
   private final NodeContext context;
   private final Environment environment;
   private final LocalFiles files;
@@ -32,6 +35,7 @@ final class FileCleaner {
   private final Map<Member, Set<StoredFile>> filesByMember = new HashMap<>();
 
   private long requestId;
+  private Layout previousLayout;
 
   FileCleaner(NodeContext context, LocalFiles files, FileList list) {
     this.context = context;
@@ -39,9 +43,29 @@ final class FileCleaner {
     this.files = files;
     this.list = list;
     list.addListener(this::deleteObsoleteFiles);
-    context.layouts().addListener(_ -> filesByMember.clear());
+    this.previousLayout = context.layouts().getLayout();
+    context.layouts().addListener(this::handleLayout);
     environment.addMessageHandler(Inventory.class, (_, inventory) -> handleInventory(inventory));
     environment.scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS, this::requestInventories);
+  }
+
+  /**
+   * After a standby's skip, no reader can use the files so far, and no list frees them before the
+   * next checkpoint is complete. That may reuse some, so they stay if the disk has space for both.
+   */
+  private void handleLayout(Layout layout) {
+    filesByMember.clear();
+    long skipOffset = layout.getReplication().skipOffset();
+    // Only an incarnation that was named before the skip can have no file of the next checkpoint.
+    if (previousLayout.findStripeIndex(environment.getSelf()) >= 0
+        && skipOffset > previousLayout.getReplication().skipOffset()
+        && layout.clusterVersion() >= SKIP_DELETION_VERSION
+        && (context.health().isDiskFull
+            || context.health().disk.capacityBytes() < files.getUsedBytes())) {
+      list.discardList(skipOffset - 1);
+      files.listCopies().forEach(files::deleteFile);
+    }
+    previousLayout = layout;
   }
 
   private void deleteObsoleteFiles() {

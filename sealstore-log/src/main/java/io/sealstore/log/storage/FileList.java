@@ -17,6 +17,7 @@ final class FileList {
   private long anchorOffset;
   private long replayedOffset;
   private long deletionOffset;
+  private long minReplayedOffset = 1;
 
   /**
    * Keeps the highest of each offset. The anchor must be durable, so that a node which has deleted
@@ -24,7 +25,7 @@ final class FileList {
    */
   void updateList(
       long newAnchorOffset, LiveFiles newFiles, long newReplayedOffset, long newDeletionOffset) {
-    if (newReplayedOffset == 0 || newAnchorOffset < anchorOffset) {
+    if (newReplayedOffset < minReplayedOffset || newAnchorOffset < anchorOffset) {
       return;
     }
     boolean isChanged = newAnchorOffset > anchorOffset || replayedOffset == 0;
@@ -36,6 +37,15 @@ final class FileList {
       fileSet = Set.copyOf(newFiles.files());
     }
     listeners.forEach(Runnable::run);
+  }
+
+  /** Forgets the list, and accepts none that is not current through {@code offset}. */
+  void discardList(long offset) {
+    minReplayedOffset = offset;
+    liveFiles = LiveFiles.NONE;
+    fileSet = Set.of();
+    anchorOffset = 0;
+    replayedOffset = 0;
   }
 
   void addListener(Runnable listener) {

@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Write;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Trimming, recycling and running out of space. */
@@ -226,6 +227,18 @@ class TrimTest {
     node.deliver(new Trim(endOffset - 10, endOffset - 5, ANCHOR));
     fixture.runFor(200);
     assertThat(node.getMetric("storage_free_bytes")).isGreaterThan(50_000);
+  }
+
+  @Test
+  void keepsTrimmedFilesDeletedAcrossPowerLoss() {
+    node.writeEntries(1, 1, 101);
+    node.deliver(new Trim(90, 95, ANCHOR));
+    fixture.runFor(25_000);
+    List<String> remainingFiles = listFilesWithEntries();
+
+    node.disk.losePower(new SplittableRandom(1));
+
+    assertThat(listFilesWithEntries()).isEqualTo(remainingFiles);
   }
 
   private List<String> listFilesWithEntries() {

@@ -38,7 +38,7 @@ final class NamedFeedOwner {
   private final Simulation simulation;
   private final SimulatedClient client;
   private final LongSupplier readPosition;
-  private final long startMillis;
+  private final long startNanos;
   private boolean isCreated;
   private long sentPosition;
   private long confirmedPosition;
@@ -50,7 +50,7 @@ final class NamedFeedOwner {
     this.simulation = cluster.getSimulation();
     this.client = cluster.connectClient();
     this.readPosition = readPosition;
-    this.startMillis = simulation.getWallClockMillis();
+    this.startNanos = simulation.getNanoTime();
     cluster.getNetwork().observeSends(sent -> observeMessage(sent.message()));
     scheduleRequest(/* maxDelayMillis= */ 500);
   }
@@ -73,7 +73,7 @@ final class NamedFeedOwner {
 
   private boolean mayBeOvertaken(long position) {
     long sizeBytes = 0;
-    long maxTimeMillis = 0;
+
     for (long offset = 1; offset < cluster.getLogOracle().getHistoryEndOffset(); offset++) {
       LogOracle.Decision decision = cluster.getLogOracle().getDecision(offset);
       if (decision.epoch() == Layout.NONE.epoch() && offset >= Position.getOffset(position + 1)) {
@@ -81,13 +81,10 @@ final class NamedFeedOwner {
       }
       byte[] entry = decision.entry();
       sizeBytes += entryOverheadBytes + (entry == null ? 0 : entry.length);
-      long snapshot = Position.getSnapshotAt(offset);
-      maxTimeMillis =
-          Math.max(
-              maxTimeMillis, cluster.getVerdictOracle().getModel().getTime().getMillis(snapshot));
     }
     return sizeBytes > minCapacityBytes / 2
-        || maxTimeMillis - startMillis > DEFINITION.retentionMillis() / 2;
+        || simulation.getNanoTime() - startNanos
+            > MILLISECONDS.toNanos(DEFINITION.retentionMillis()) / 2;
   }
 
   private void observeMessage(Message message) {

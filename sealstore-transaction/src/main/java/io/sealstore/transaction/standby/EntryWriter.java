@@ -8,7 +8,6 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
-import io.sealstore.transaction.format.EntryKind;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -46,15 +45,11 @@ final class EntryWriter {
     if (writes.isEmpty()) {
       waitStartNanos = environment.getNanoTime();
     }
-    // Only the trim after a checkpoint frees the space of full disks.
+    // The primary has admitted the entry, and only the manifests behind it can free full disks.
     Message write =
         entry == null
             ? new WriteMarkers(layout.epoch(), new long[] {offset})
-            : new Write(
-                layout.epoch(),
-                offset,
-                entry,
-                /* mayUseReserve= */ EntryKind.of(entry).isManifest());
+            : new Write(layout.epoch(), offset, entry, /* mayUseReserve= */ true);
     var unreleased = new Unreleased(offset, write, entry == null ? 0 : entry.length);
     writes.add(unreleased);
     unreleasedBytes += unreleased.sizeBytes();

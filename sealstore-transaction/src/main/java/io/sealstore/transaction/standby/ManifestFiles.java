@@ -56,7 +56,9 @@ final class ManifestFiles {
 
   /** It can reveal that another manifest outranks the next one, whose files may be deleted. */
   void addAnchor(Anchor anchor) {
-    if (catalog.tryAddAnchor(anchor.anchorOffset(), anchor.anchor())) {
+    // Storage nodes may have deleted the files of an anchor from before a skip.
+    if (anchor.anchorOffset() >= layout.getReplication().skipOffset()
+        && catalog.tryAddAnchor(anchor.anchorOffset(), anchor.anchor())) {
       listedOffset = NO_OFFSET;
     }
   }

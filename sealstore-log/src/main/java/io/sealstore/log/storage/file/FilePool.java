@@ -88,6 +88,8 @@ final class FilePool {
       // The deletion needs no space.
     }
     directory.deleteFile(file.getName());
+    // A power loss must not bring back the values that a trim has erased.
+    directory.sync();
     return false;
   }
 
@@ -165,6 +167,9 @@ final class FilePool {
         directory.deleteFile(name);
         ownedBytes -= Objects.requireNonNull(sizesByName.remove(name));
         isQuotaExhausted = false;
+        if (!isBlank(name)) {
+          directory.sync();
+        }
       }
     }
   }
