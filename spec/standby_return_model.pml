@@ -26,6 +26,7 @@ Node nodes[NODE_COUNT];
 byte acceptedMask; /* the standby's layout servers that have accepted the failover */
 byte stoppedTicks;
 bool isForced;
+bool awaitsTakeover; /* this cluster is the successor in a switchover, so its peer is a standby already */
 bool wasRestarted[SERVER_COUNT]; /* used only by a witness */
 
 hidden byte loopIndex;
@@ -58,6 +59,15 @@ inline renew_lease(index) {
   own.age = 0
 }
 
+/* RoleLease.recordProposal. The mirror's request may have waited for any time. */
+inline take_over(index) {
+  awaitsTakeover && !own.isStopped ->
+#ifdef MUTANT_RULE_19_SUCCESSOR_TAKES_LEASE
+  own.age = 0;
+#endif
+  awaitsTakeover = false
+}
+
 inline stop_node(index) {
   !own.isStopped -> own.isStopped = true
 }
@@ -88,7 +98,7 @@ inline resume_node(index, isRestart) {
 }
 
 inline send_query(index) {
-  !own.isStopped ->
+  !own.isStopped && !awaitsTakeover ->
   own.queryAge = 0;
   own.isAnswered = false;
   own.reportMask = 0
@@ -153,7 +163,19 @@ inline admit_request() {
 }
 
 active proctype clusterPair() {
+  if
+  :: skip
+  :: d_step {
+       awaitsTakeover = true;
+       for (loopIndex : 0 .. NODE_COUNT - 1) {
+         nodes[loopIndex].age = LEASE_TICKS;
+         nodes[loopIndex].queryAge = LEASE_TICKS
+       }
+       skip
+     }
+  fi;
   do
+  ANY(SERVER_COUNT, take_over)
   STEP(pass_tick())
   ANY(NODE_COUNT, renew_lease)
   ANY(NODE_COUNT, stop_node)

@@ -21,16 +21,18 @@ It must not serve again. Yet epoch changes, rolling restarts and a dead standby 
 | Only a member renews its lease | A gateway or spare that kept running would carry it across the stop. |
 | A report needs a named incarnation without a vote | f+1 votes decide a failover before any server knows that. Even a vote for another layout can hide one, in a later epoch with other members. |
 | The sequencer forwards the query | The manual promises that only sequencer nodes need a route to the other cluster. |
-| The proposing controller has the first lease | Otherwise `standby start`, a switchover and `upgrade finalize` would wait for the standby. Counting every server with a layout without a standby as confirmed was a wrong guess: a restarted one can have an old layout. |
+| The proposing controller has the first lease | Otherwise `standby start` and `upgrade finalize` would wait for the standby. Counting every server with a layout without a standby as confirmed was a wrong guess: a restarted one can have an old layout. |
+| The successor in a switchover has none | The first version gave it one, which [sold a seat twice](../bugs/standby/standby-resumed-successor-promotes-itself.md). |
 | No lease after a forced failover, until `standby start` | The peer is then the lost primary. A marker in `peerTimeline`, which a primary does not use, says so without a new format. |
 | `standby stop` is the operator's confirmation | It needs no new command, and is durable. |
 
-The model has 2.1M states, and 8 mutants that each admit a request after the failover.
+The model has 2.1M states, and 9 mutants that each admit a request after the failover.
 
 ## Cost
 
 - A forced failover takes 5.5 s longer.
 - A primary whose layout servers have all restarted or paused for 5 s is unavailable until its standby has a running epoch and answers, or until `standby stop`. With tolerance 0, that is each restart of the one layout server. With a working standby, it costs a connection and a round trip.
+- A switchover pauses commits for one more connection and round trip. If the former primary fails just then, the new one needs `standby stop`.
 - A gateway of such a primary that reaches no layout server for 5 s refuses even stale reads. Before, a running epoch outlived all layout servers.
 - The primary's sequencer keeps a connection to the standby, on which each layout server asks for the term once a second.
 - Each gateway sends each layout server two queries a second, and reads the clock once more for each request and each batch of events. A cluster without a standby does neither.

@@ -81,11 +81,12 @@ public final class RoleLease {
 
   /**
    * A controller whose phase 1 began at {@code prepareNanos} has found no successor of {@code
-   * layout}. So a standby that only {@code proposal} has could not have been promoted by then.
+   * layout}. So a standby that only {@code proposal} has could not have been promoted by then. That
+   * does not hold in a switchover, whose former primary has been a standby since its handover.
    */
   public void recordProposal(Layout layout, Layout proposal, long prepareNanos) {
     long nextLogId = findStandbyLogId(proposal);
-    if (nextLogId != findStandbyLogId(layout)) {
+    if (layout.isPrimary() && nextLogId != findStandbyLogId(layout)) {
       proposed = new Confirmation(nextLogId, prepareNanos);
     }
   }

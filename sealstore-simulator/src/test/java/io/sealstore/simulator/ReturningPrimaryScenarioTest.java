@@ -25,9 +25,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a primary with a standby serves after its layout servers have stopped (rule 19). */
 class ReturningPrimaryScenarioTest {
@@ -146,13 +148,36 @@ class ReturningPrimaryScenarioTest {
   }
 
   @Test
-  void servesAfterSwitchoverWithoutAnswerOfFormerPrimary() {
-    first.holdMessages(TermQuery.class);
+  void commitsNothingAtSuccessorThatWasPausedDuringSwitchover() {
+    MessageRule requests = second.holdMessages(ReplicationRequest.class);
+    first.pollUntil(
+        "the handover",
+        () ->
+            pair.startSwitchover(second) instanceof RoleChanges.Wait
+                && !first.getLayout().isPrimary());
+    first.runFor(Duration.ofSeconds(1));
+    second.getNodes().forEach(SimulatedNode::pause);
+    var _ = pair.cutLink();
+    pair.failOver(first);
 
-    pair.switchOver(second);
-    second.runFor(TWO_LEASES);
+    requests.releaseMessages();
+    second.getNodes().forEach(SimulatedNode::resume);
+    second.pollUntil("the late promotion", () -> second.getLayout().isPrimary());
 
-    second.waitForResult(putSeat(connectClient(second)));
+    assertRefusal(second);
+  }
+
+  @Test
+  void servesWhileNewStandbyIsSilent() {
+    pair.sendChange(second, RoleChanges.planStop(first.fetchStatus().orElseThrow().layout()));
+    first.pollUntil("the stop", () -> !first.getLayout().getReplication().hasPeer());
+    first.runFor(TWO_LEASES);
+    second.holdMessages(TermQuery.class);
+
+    pair.startStandby();
+    first.runFor(TWO_LEASES);
+
+    first.waitForResult(putSeat(connectClient(first)));
   }
 
   @Test
@@ -180,6 +205,18 @@ class ReturningPrimaryScenarioTest {
     first.pollUntil(
         "the deposition",
         () -> first.getLayout().getReplication().mode() == Replication.Mode.DEPOSED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "forced-failover-two-primaries", withExceptions = AssertionError.class)
+  void commitsNothingAtPrimaryThatKeepsRunningBehindCutLink() {
+    var _ = pair.cutLink();
+    pair.failOver(second);
+
+    CompletableFuture<?> sale = putSeat(connectClient(first));
+    first.runFor(TWO_LEASES);
+
+    assertThat(sale.state()).isNotEqualTo(Future.State.SUCCESS);
   }
 
   @Test

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.standby.ChangeTracker;
 import io.sealstore.transaction.standby.RoleChanges;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -86,11 +88,13 @@ class RoleCommandScenarioTest {
 
   @Test
   void refusesPrimaryThatAwaitsRestore() {
+    UnaryOperator<Layout> awaitRestore =
+        layout -> layout.withHistory(layout.history().withAwaitedRestore(true));
     assertThat(
             RoleChanges.planStart(
                 fetchStatus(second),
                 SimulatedPair.describeNodes(second),
-                addAwaitedRestore(fetchStatus(first)),
+                changeLayout(fetchStatus(first), awaitRestore),
                 SimulatedPair.describeNodes(first),
                 /* termKey= */ 0))
         .isInstanceOf(RoleChanges.Refuse.class);
@@ -98,7 +102,18 @@ class RoleCommandScenarioTest {
     pair.startStandby();
     assertThat(
             RoleChanges.planSwitchover(
-                fetchStatus(second), Optional.of(addAwaitedRestore(fetchStatus(first)))))
+                fetchStatus(second), Optional.of(changeLayout(fetchStatus(first), awaitRestore))))
+        .isInstanceOf(RoleChanges.Refuse.class);
+  }
+
+  @Test
+  void refusesSwitchoverUntilPrimaryHasVersionOfStandby() {
+    pair.startStandby();
+    ClusterStatus primary =
+        changeLayout(
+            fetchStatus(first), layout -> layout.withClusterVersion(Replication.FIRST_VERSION));
+
+    assertThat(RoleChanges.planSwitchover(fetchStatus(second), Optional.of(primary)))
         .isInstanceOf(RoleChanges.Refuse.class);
   }
 
@@ -118,10 +133,10 @@ class RoleCommandScenarioTest {
     return cluster.fetchStatus().orElseThrow();
   }
 
-  private static ClusterStatus addAwaitedRestore(ClusterStatus status) {
+  private static ClusterStatus changeLayout(ClusterStatus status, UnaryOperator<Layout> change) {
     return new ClusterStatus(
-        status.layout().withHistory(status.layout().history().withAwaitedRestore(true)),
-        /* isAvailable= */ false,
+        change.apply(status.layout()),
+        status.isAvailable(),
         status.isFullyReplicated(),
         status.watermark(),
         status.trimOffset(),

@@ -144,6 +144,11 @@ public final class RoleChanges {
     if (primary.history().awaitsRestore()) {
       return new Refuse(AWAITED_RESTORE_DETAIL);
     }
+    if (primary.clusterVersion() < layout.clusterVersion()) {
+      return new Refuse(
+          "the primary has clusterVersion=%d, so it could not follow this cluster with clusterVersion=%d; run 'sealstore upgrade finalize' there"
+              .formatted(primary.clusterVersion(), layout.clusterVersion()));
+    }
     if (primaryStatus.get().trimOffset() < own.skipOffset()) {
       return new Wait(
           "the primary keeps its log from offset=%d on, for a feed, a backup or a recent checkpoint, but the standby's starts at offset=%d"
