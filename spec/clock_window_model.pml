@@ -2,6 +2,8 @@
  * Rule 13: the readings of one round, at tolerance 1, while the wrong clock changes.
  * At most one clock is wrong within any WINDOW, and it then returns any value. Each request and
  * each reply can be delayed without limit or lost. The gateway's monotonic clock is correct.
+ * Without a fitting reference, three slow rounds with the same bounds count (WITH_REPETITION).
+ * That is safe if at most one clock is wrong during a round (WITH_ROUND_AS_WINDOW).
  * clock_model.pml shows what follows from the bounds that are checked here.
  */
 #include "promises.pml"
@@ -20,22 +22,31 @@ byte wrong, wrongAge = WINDOW + 1;
 
 /* The readings that the replicas have taken for the running round, and those that have arrived. */
 byte reading[3] = NONE;
-bool hasArrived[3];
+bool hasArrived[3], hasWrongReading;
 byte startTime, startMonotonic, endMonotonic;
 
 /* The bounds of now - monotonic, from the last round in its window whose clocks agreed. */
 short minOffset, maxOffset;
 bool hasReference;
 
+/* The consecutive slow rounds whose bounds have had this offset. The code also allows slack. */
+byte repeatCount;
+short repeatedMin, repeatedMax;
+
 inline start_round() {
   for (index : 0 .. 2) { reading[index] = NONE; hasArrived[index] = false }
-  index = 0; startTime = now; startMonotonic = monotonic; endMonotonic = monotonic
+  index = 0; hasWrongReading = false; startTime = now; startMonotonic = monotonic; endMonotonic = monotonic
 }
 
 inline read_clock() {
   if
   :: reading[index] = now
+#ifdef WITH_ROUND_AS_WINDOW
+  :: wrong == index || !hasWrongReading ->
+     hasWrongReading = true;
+#else
   :: wrong == index || wrongAge > WINDOW ->
+#endif
      if :: reading[index] = 0 :: reading[index] = now + 1 :: reading[index] = END + 1 fi;
      wrong = index; wrongAge = 0
   fi
@@ -64,12 +75,13 @@ inline finish_round() {
 #else
   :: endMonotonic - startMonotonic <= WINDOW ->
      isUsed = true;
-     if :: upper == passed -> set_reference() :: else fi
+     if :: upper == passed -> set_reference(); repeatCount = 0 :: else fi
 #endif
   :: else ->
      isUsed = hasReference && passed - endMonotonic <= maxOffset && upper - startMonotonic >= minOffset;
      if
      :: isUsed ->
+        repeatCount = 0;
         REACH(WITNESS_LATE_ROUND_IS_USED, passed >= startTime);
         passed = MIN(passed, endMonotonic + minOffset);
 #ifndef MUTANT_RULE_13_LATE_ROUND_KEEPS_UPPER
@@ -78,6 +90,14 @@ inline finish_round() {
      :: else ->
 #ifdef MUTANT_RULE_13_LATE_ROUND_BECOMES_REFERENCE
         set_reference()
+#elif defined(WITH_REPETITION)
+        if
+        :: repeatCount > 0 && repeatedMin == passed - endMonotonic && repeatedMax == upper - startMonotonic ->
+           repeatCount = MIN(repeatCount + 1, 3)
+        :: else -> repeatCount = 1; repeatedMin = passed - endMonotonic; repeatedMax = upper - startMonotonic
+        fi;
+        isUsed = (repeatCount == 3);
+        hasReference = hasReference && !isUsed
 #else
         skip
 #endif

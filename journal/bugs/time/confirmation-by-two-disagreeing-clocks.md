@@ -11,4 +11,8 @@ At tolerance 1 on three hosts, with one down, every hold did. It is no regressio
 
 **Test.** `FastLayoutClockScenarioTest.expiresHoldOnTimeIfCorrectClockRepliesLast` is expected to fail. Its control, `expiresHoldOnTimeIfFastClockRepliesLast`, differs only in the order of the replies. Neither checks the commit time or tolerance 1.
 
+**No fix is possible for replicas.** Take tolerance 1, with C down. In one run, A's clock jumps an hour ahead. In another, the hosts of B and of the gateway are suspended for an hour.
+Each has one wrong storage clock, and the gateway sees the same messages and local times in both. The first needs expiry by B's clock, which in the second ends a new hold an hour early once B is corrected.
+So a gateway can only be late or refuse, and refusing would stop every commit with a lifetime key. `ReplicaClockScenarioTest` bounds the lateness, and has the expected failure.
+
 **Ended by** log time for the clocks of layout servers, which no longer decide expiry. It remains a stated limit for replicas: if no majority outvotes a wrong clock, expiry is late. See [the decision](../../decisions/log-time.md).

@@ -9,8 +9,7 @@ Log time jumped an hour: a hold of 10 minutes was gone, and a payment with a lif
 
 **Fix.** `ReadingWindow`: see [the decision](../../decisions/window-of-clock-readings.md).
 
-**Cost.** A round of over 250 ms that contradicts the gateway's last faster one is repeated. If a gateway's monotonic clock has stopped or jumped, and all its later rounds
-take over 250 ms, it serves nothing until a round is faster or it restarts. No format changed.
+**Cost.** A round of over 250 ms that contradicts the gateway's last faster one is repeated. No format changed.
 
 **Tests.** `BarrierTimeTest.combinesNoClocksThatWereWrongAtDifferentTimes`, the fault `WALL_CLOCK_SUCCESSION` of the random runs, and `spec/clock_window_model.pml`.
 `ClockOracle` had excused any round with over f wrong readings, whenever they were taken.

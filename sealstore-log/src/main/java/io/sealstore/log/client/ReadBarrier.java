@@ -177,6 +177,11 @@ public final class ReadBarrier {
   /** The replicas that confirmed the last round first, with clocks that agreed. */
   private int preferredReplicaMask = ALL_REPLICAS;
 
+  /**
+   * The replicas that have answered late since the last quick agreement, and are awaited longer.
+   */
+  private final Set<Member> slowReplicas = new HashSet<>();
+
   /** Advances past a stripe whose reachable clocks disagree. */
   private long preferredStripeIndex;
 
@@ -430,8 +435,8 @@ public final class ReadBarrier {
   }
 
   private void handleConfirm(Peer unusedSender, Confirm reply) {
-    if (!silentReplicas.isEmpty()) {
-      silentReplicas.remove(reply.replica());
+    if (!silentReplicas.isEmpty() && silentReplicas.remove(reply.replica())) {
+      slowReplicas.add(reply.replica());
     }
     Round round = findRound(reply.requestId());
     if (round != null && !round.hasAgreement()) {
@@ -476,7 +481,11 @@ public final class ReadBarrier {
     if (!round.hasClockTimer) {
       round.hasClockTimer = true;
       sendConfirmRequests(round, ~round.clocks.getReplicaMask());
-      environment.schedule(CLOCK_TIMEOUT_NANOS, () -> stopAwaitingClocks(round));
+      boolean awaitsSlowReplica =
+          listMissingReplicas(round).stream().anyMatch(slowReplicas::contains);
+      environment.schedule(
+          awaitsSlowReplica ? Timing.MAX_LAG_NANOS : CLOCK_TIMEOUT_NANOS,
+          () -> stopAwaitingClocks(round));
     }
   }
 
@@ -508,6 +517,8 @@ public final class ReadBarrier {
     preferredReplicaMask = quorumMask == 0 ? ALL_REPLICAS : quorumMask;
     if (!round.clocks.hasAgreement(ClockReadings.MAX_SPREAD_MILLIS)) {
       preferredStripeIndex = round.stripeIndex + 1L;
+    } else if (MILLISECONDS.toNanos(round.getReadingDurationMillis()) < CLOCK_TIMEOUT_NANOS) {
+      slowReplicas.clear();
     }
   }
 

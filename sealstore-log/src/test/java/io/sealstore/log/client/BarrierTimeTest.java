@@ -158,6 +158,41 @@ class BarrierTimeTest {
     }
   }
 
+  /** The wall clock of the gateway is hours behind. */
+  @Test
+  void findsTimeOnSlowLinkAfterStartAndAfterStepOfAllClocks() {
+    List<String> replicaIds = List.of("s1", "s2", "s3");
+    replicaIds.forEach(nodeId -> replyDelayMillisByNodeId.put(nodeId, 300L));
+    startCluster(1, "s1", "s2", "s3");
+
+    for (long stepMillis : new long[] {0, 2000, -2000}) {
+      replicaIds.forEach(nodeId -> errorMillisByNodeId.put(nodeId, stepMillis));
+      runRound();
+      long startMillis = getNowMillis();
+      assertThat(runRound()).isLessThan(300 + MAX_ROUND_MILLIS);
+      assertThat(barrier.getTime().passedMillis())
+          .isCloseTo(startMillis + stepMillis, within(MAX_ROUND_MILLIS));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
+  void outvotesWrongClockByReplicaThatAnswersLate(long errorMillis) {
+    startCluster(1, "s1", "s2", "s3");
+    assertBounds(0);
+    errorMillisByNodeId.put("s1", errorMillis);
+    replyDelayMillisByNodeId.put("s3", 600L);
+    runRound();
+    network.advanceTime(600);
+
+    for (int count = 0; count < 5; count++) {
+      long startMillis = getNowMillis();
+      runRound();
+      assertThat(barrier.getTime().passedMillis()).isCloseTo(startMillis, within(MAX_ROUND_MILLIS));
+      assertThat(barrier.getTime().upperMillis()).isCloseTo(startMillis, within(MAX_ROUND_MILLIS));
+    }
+  }
+
   @Test
   void extendsUpperBoundOfStalledRoundOnlyToTrueTime() {
     startCluster(1, "s1", "s2", "s3");
