@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskScenarioTest {
   /** Between the space below which only checkpoints are stored and the space that they need. */
@@ -316,6 +317,32 @@ class FullDiskScenarioTest {
       cluster.runFor(Duration.ofSeconds(10));
 
       assertThat(cluster.getFileOracle().getLiveFiles()).anyMatch(file -> file.stripeIndex() == 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "storage-other-writer-drains-capacity",
+      withExceptions = AssertionError.class)
+  void keepsCapacityBesideProgramThatTakesAllFreeSpace() {
+    long capacityBytes = 2 << 20;
+    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 256 << 10);
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            /* seed= */ 1, spec.withSettings(spec.settings().withLogCapacity(capacityBytes)))) {
+      var client = new ScenarioClient(cluster);
+      cluster.runFor(Duration.ofSeconds(2));
+      SimulatedNode replica = cluster.getReplicas(0).getFirst();
+      long firstCapacityBytes = replica.getMetric("storage_capacity_bytes");
+
+      for (int count = 0; count < 300; count++) {
+        replica.getDirectory().fillFileSystem(/* freeBytes= */ 0);
+        client.commitRecord(/* index= */ 0, /* sizeBytes= */ 4000);
+        cluster.runFor(Duration.ofMillis(100));
+      }
+
+      assertThat(replica.getMetric("storage_capacity_bytes"))
+          .isGreaterThan(firstCapacityBytes * 9 / 10);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup's lease delays trims, but never fills a disk. */
 class TrimLeaseScenarioTest {
@@ -122,11 +123,17 @@ class TrimLeaseScenarioTest {
     overwriteRecordsUnderLease(/* checkpointsPerCopy= */ 4, /* chunkBytes= */ 16 << 10);
   }
 
-  @Test
-  void keepsTheLeasedLogWhileOneReplicaIsFull() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheLeasedLogWhileOneReplicaIsFull(boolean hearsOnlyFullReplica) {
     try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, 0))) {
       var client = new ScenarioClient(cluster);
       fillLastReplica(cluster, client);
+      if (hearsOnlyFullReplica) {
+        List<String> otherIds =
+            cluster.getReplicas(0).subList(0, 2).stream().map(SimulatedNode::getId).toList();
+        var _ = cluster.getNetwork().blockLinks(otherIds, List.of("layout-2"));
+      }
       long leasedOffset = cluster.getLogOracle().getEndOffset() - 1;
       sendLease(cluster, leasedOffset);
       client.commitRecord(0, 1);

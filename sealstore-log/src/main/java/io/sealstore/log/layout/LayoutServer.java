@@ -53,7 +53,7 @@ public final class LayoutServer {
     var detector = new FailureDetector(environment, cluster, monitor, progress, links, settings);
 
     var history = new MemberHistory(context, monitor, settings);
-    var budget = new DiskBudgetReporter(environment, cluster, monitor);
+    var budget = new DiskBudgetReporter(environment, cluster, monitor, detector);
     var classifier =
         new NodeClassifier(
             context, cluster, monitor, detector, links, history, budget::getCheckpointBytes);

@@ -1,6 +1,7 @@
 package io.sealstore.log.layout.status;
 
 import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -15,6 +16,7 @@ import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -37,6 +39,7 @@ public final class DiskBudgetReporter {
 
   private final ClusterView cluster;
   private final NodeMonitor monitor;
+  private final FailureDetector detector;
 
   private final Set<String> informedNodeIds = new HashSet<>();
 
@@ -51,7 +54,9 @@ public final class DiskBudgetReporter {
   private int recentSlowdownPercent;
   private DiskBudget budget = DiskBudget.UNLIMITED;
 
-  public DiskBudgetReporter(Environment environment, ClusterView cluster, NodeMonitor monitor) {
+  public DiskBudgetReporter(
+      Environment environment, ClusterView cluster, NodeMonitor monitor, FailureDetector detector) {
+    this.detector = detector;
     this.cluster = cluster;
     this.monitor = monitor;
     environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
@@ -124,16 +129,19 @@ public final class DiskBudgetReporter {
     recentSlowdownPercent = 0;
   }
 
+  /** This server may be the one that is cut off, so only a failure removes a replica's space. */
   private StripeSpace measureSpace(Group stripe) {
-    Layout layout = cluster.getLayout();
-    return new StripeSpace(
-        stripe.members().stream()
-            .filter(monitor::isUp)
-            .map(replica -> monitor.getHealth(replica.nodeId()).storage().disk())
-            .filter(disk -> !disk.equals(DiskSpace.UNKNOWN))
-            .toList(),
-        layout.getQuorumSize(),
-        layout.stripes().size());
+    List<DiskSpace> disks = new ArrayList<>();
+    int neededCount = cluster.getLayout().getQuorumSize();
+    for (Member replica : stripe.members()) {
+      DiskSpace disk = monitor.getHealth(replica.nodeId()).storage().disk();
+      if (monitor.isUp(replica) && !disk.equals(DiskSpace.UNKNOWN)) {
+        disks.add(disk);
+      } else if (!detector.hasFailed(replica.nodeId())) {
+        neededCount--;
+      }
+    }
+    return new StripeSpace(disks, neededCount, cluster.getLayout().stripes().size());
   }
 
   /**

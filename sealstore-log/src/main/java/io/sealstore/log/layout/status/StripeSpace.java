@@ -6,13 +6,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * The space of one stripe. A commit needs only {@code quorumSize} of its replicas, so the others
- * may be full. Each result is scaled to the whole log, and is {@link Long#MAX_VALUE} without a
- * disk.
+ * The space of one stripe. A commit needs only f+1 of its replicas, so the others may be full. Each
+ * result is scaled to the whole log, and is {@link Long#MAX_VALUE} without a disk.
  *
  * @param disks those of the running replicas that have reported
+ * @param neededCount f+1, less the other replicas that have not failed, which count as large
  */
-record StripeSpace(List<DiskSpace> disks, int quorumSize, int stripeCount) {
+record StripeSpace(List<DiskSpace> disks, int neededCount, int stripeCount) {
   /** From this multiple of a checkpoint's size on, a capacity causes no refusals. */
   private static final int SUFFICIENT_CHECKPOINT_COUNT = 2;
 
@@ -34,7 +34,7 @@ record StripeSpace(List<DiskSpace> disks, int quorumSize, int stripeCount) {
         .reduce(Long.MAX_VALUE, Math::min);
   }
 
-  /** Returns how much the log can grow until fewer than {@code quorumSize} replicas have space. */
+  /** Returns how much the log can grow until fewer than f+1 replicas have space. */
   long computeQuorumHeadroom() {
     return computeQuorumValue(this::getHeadroom);
   }
@@ -60,7 +60,7 @@ record StripeSpace(List<DiskSpace> disks, int quorumSize, int stripeCount) {
     return disks.stream()
         .mapToLong(getValue)
         .sorted()
-        .skip(Math.max(0, disks.size() - quorumSize))
+        .skip(Math.max(0, disks.size() - neededCount))
         .findFirst()
         .orElse(Long.MAX_VALUE);
   }
