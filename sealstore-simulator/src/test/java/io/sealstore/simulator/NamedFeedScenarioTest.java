@@ -4,6 +4,7 @@ import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.sealstore.ChangeFilter;
 import io.sealstore.FeedDefinition;
@@ -265,6 +266,24 @@ class NamedFeedScenarioTest {
     assertThatThrownBy(() -> cluster.waitForResult(delayedDeletion))
         .hasMessageContaining("created again");
     assertFeedHasSalesFrom(0);
+  }
+
+  @Test
+  void limitsFeedsByCapacityOfLargerReplicas() {
+    startCluster(/* diskBytes= */ 16 << 20);
+    createFeed(Duration.ofDays(1));
+
+    cluster.getNode("storage-0").getDirectory().fillFileSystem(/* freeBytes= */ 13 << 20);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    FeedsReply reply =
+        cluster
+            .getOperator()
+            .fetchReply(getReader().getId(), FeedsRequest::new, FeedsReply.class)
+            .orElseThrow();
+    assertThat(2 * reply.limitBytes())
+        .isCloseTo(
+            cluster.getNode("storage-1").getMetric("storage_capacity_bytes"), withinPercentage(2));
   }
 
   private void startCluster(long diskBytes) {
