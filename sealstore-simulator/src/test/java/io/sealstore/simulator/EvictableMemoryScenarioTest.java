@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.FileMessage.FileData;
@@ -54,6 +55,34 @@ class EvictableMemoryScenarioTest {
   @ExpectedToFail(value = "held-reads-exceed-memory-limit", withExceptions = AssertionError.class)
   void boundsMemoryOfHeldRead() {
     assertThat(measureHeldRead()).isLessThan(LIMIT_BYTES * 5 / 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-shard-without-reader-fills-other-shards",
+      withExceptions = AssertionError.class)
+  void evictsWhileOtherShardHasNoReader() {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0).withSettings(createSpec().settings());
+    try (var sharded = SimulatedCluster.startCluster(1, spec)) {
+      List<SimulatedNode> nodes = sharded.getNodes(Role.READER);
+      List<SimulatedNode> running =
+          nodes.stream()
+              .filter(node -> node.getHealth().reader().readerBuckets().contains(0))
+              .toList();
+      nodes.stream().filter(node -> !running.contains(node)).forEach(SimulatedNode::kill);
+      AsyncSealstoreClient writer = sharded.connectClient().getApi();
+      for (Key key : keys) {
+        if (BucketRange.ofShard(0, 2).contains(BucketRange.getBucket(key.getPartitionHash()))) {
+          var _ =
+              writer.commitConditionally(
+                  OPTIONS, List.of(), writes -> writes.put(key, new byte[2000]));
+          sharded.runFor(Duration.ofMillis(100));
+        }
+      }
+      sharded.runFor(Duration.ofSeconds(5));
+
+      assertThat(running).allMatch(node -> node.getMetric("reader_used_bytes") < LIMIT_BYTES);
+    }
   }
 
   private long measureHeldRead() {
