@@ -52,3 +52,11 @@ A delayed commit that read a shard without a reader can time out, even if it rea
 
 **Tests.** In `OverdueExpiryScenarioTest` and `DelayedPurchaseScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue`,
 `returnsNoOverdueRecordAfterPauseOfReaders`, `abortsDelayedCommitThatReadRecordWhichIsNowOverdue`, `abortsCommitThatOutageDelaysUntilItsHoldIsOverdue` and `returnsNoOverdueRecordInTableScan`.
+
+## With log time
+
+Three cases remain, and no fix was built. In each, the record is still present at the newest snapshot that the gateway can get, so reporting it as absent would let a purchase commit after a read had shown its hold gone.
+
+- **Under a pin.** Other reads could wait for the pin's end, for up to 2 s. The holder cannot, or a scan of records that keep expiring would starve. `GatewayExpiryScenarioTest.returnsNoPinnedHoldAfterItsExpiryTime` is expected to fail.
+- **On disks that refuse a tick,** the only alternative is to refuse the read until space is freed.
+- **At a cut-off gateway or a lagging standby,** a `STALE` read has no time that a quorum has confirmed. The same alternative would refuse every stale read of a record with an expiry time.

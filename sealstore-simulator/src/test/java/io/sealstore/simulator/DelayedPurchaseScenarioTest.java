@@ -19,8 +19,10 @@ import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.SimulationFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wherever a purchase is delayed, it does not commit on a hold that has become overdue. */
 class DelayedPurchaseScenarioTest {
@@ -78,6 +81,16 @@ class DelayedPurchaseScenarioTest {
   /** The newest snapshot that such a gateway knows is below that of the purchase. */
   @Test
   void withholdsDelayedCommitAtGatewayThatHearsNoReader() {
+    assertSellsNothingOnExpiredRead(/* sendsValidUntil= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "servers-trust-valid-until", withExceptions = SimulationFailure.class)
+  void abortsDelayedPurchaseOfClientThatOmitsValidUntil() {
+    assertSellsNothingOnExpiredRead(/* sendsValidUntil= */ false);
+  }
+
+  private void assertSellsNothingOnExpiredRead(boolean sendsValidUntil) {
     commitWrites(writes -> writes.put(PRESALE, new byte[1]));
     cluster.runFor(Duration.ofSeconds(1));
     cluster
@@ -101,7 +114,8 @@ class DelayedPurchaseScenarioTest {
             new TransactionId(1, 0, 1),
             snapshot,
             snapshot,
-            new ReadSet(new long[] {PRESALE.getHash()}, List.of()).limitValidUntil(expiryMillis),
+            new ReadSet(new long[] {PRESALE.getHash()}, List.of())
+                .limitValidUntil(sendsValidUntil ? expiryMillis : Validity.NEVER),
             List.of(Mutation.ofPut(TICKET, new byte[1])),
             List.of());
     cluster.runFor(Duration.ofSeconds(3));

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ticks, purges and pins that gateways append. */
 class GatewayExpiryScenarioTest {
@@ -80,6 +81,43 @@ class GatewayExpiryScenarioTest {
 
     assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
     assertThat(hasRecord(HOLD)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "feed-omits-expiry-delete", withExceptions = AssertionError.class)
+  void reportsExpiryBeforeBlindOverwrite() {
+    MessageRule purges = holdPurges(cluster);
+    Position start = putHold();
+    cluster.runFor(DELAY);
+
+    cluster.waitForResult(
+        client.commitConditionally(DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE)));
+    purges.releaseMessages();
+    cluster.runFor(DELAY);
+
+    assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "expired-record-readable: a pin keeps it",
+      withExceptions = AssertionError.class)
+  void returnsNoPinnedHoldAfterItsExpiryTime() {
+    putHold();
+    Instant expiryTime =
+        cluster
+            .waitForResult(client.runReadOnly(view -> view.getRecord(HOLD)))
+            .value()
+            .orElseThrow()
+            .expiryTime()
+            .orElseThrow();
+    cluster.runFor(
+        Duration.ofMillis(
+            expiryTime.toEpochMilli() - cluster.getSimulation().getWallClockMillis() - 100));
+    pinHold();
+    cluster.runFor(Duration.ofMillis(1300));
+
+    assertThat(hasRecord(HOLD)).isFalse();
   }
 
   @Test
