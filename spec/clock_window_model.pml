@@ -75,7 +75,8 @@ inline finish_round() {
 #else
   :: endMonotonic - startMonotonic <= WINDOW ->
      isUsed = true;
-     if :: upper == passed -> set_reference(); repeatCount = 0 :: else fi
+     repeatCount = 0;
+     if :: upper == passed -> set_reference() :: else fi
 #endif
   :: else ->
      isUsed = hasReference && passed - endMonotonic <= maxOffset && upper - startMonotonic >= minOffset;

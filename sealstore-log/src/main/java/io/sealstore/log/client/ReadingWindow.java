@@ -68,8 +68,8 @@ public final class ReadingWindow {
     if (end.computeMillisSince(start) <= WINDOW_MILLIS) {
       if (time.upperMillis() - time.passedMillis() <= MAX_SPREAD_MILLIS) {
         knownOffset = offset;
-        repetition = null;
       }
+      repetition = null;
       maxOffsetMillis = offset.maxMillis();
       return time;
     }

@@ -125,6 +125,28 @@ class BarrierTimeTest {
     assertLastBounds(sign * HOUR_MILLIS);
   }
 
+  @Test
+  void countsNoSlowRoundsThatFastOnesSeparate() {
+    startCluster(1, "s1", "s2", "s3");
+    assertBounds(0);
+    silentIds.add("s3");
+    for (int count = 0; count < 4; count++) {
+      errorMillisByNodeId.put("s1", HOUR_MILLIS);
+      silentIds.add("s2");
+      AtomicBoolean isFinished = startRound();
+      network.advanceTime(1);
+      errorMillisByNodeId.clear();
+      network.advanceTime(ReadingWindow.WINDOW_MILLIS + 1);
+      errorMillisByNodeId.put("s2", HOUR_MILLIS);
+      silentIds.remove("s2");
+      network.waitUntil(isFinished::get, 2000);
+
+      assertThat(barrier.getTime().passedMillis()).isLessThanOrEqualTo(getNowMillis());
+      errorMillisByNodeId.clear();
+      network.advanceTime(ReadingWindow.WINDOW_MILLIS + 1);
+    }
+  }
+
   /** The second error is too small to contradict the first round. */
   @Test
   void limitsLateReadingsToBoundsOfEarlierRound() {
