@@ -1,0 +1,198 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.FileMessage.ReadFile;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Writes to evicted partitions stay deferred until the readers have loaded those partitions. */
+class ColdWriteScenarioTest {
+  private static final int PARTITION_COUNT = 320;
+  private static final int RESIDENT_PARTITION_COUNT = 10;
+  private static final int VALUE_BYTES = 1000;
+  private static final int PUTS_PER_COMMIT = 10;
+  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(50);
+  private static final TransactionOptions OPTIONS = TransactionOptions.DEFAULT;
+
+  @AutoClose
+  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, createSpec());
+
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+  private final List<SimulatedNode> readers = cluster.getNodes(Role.READER);
+  private final Random random = new Random(1);
+
+  @BeforeEach
+  void putRecords() {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      Key key = createKey(partition, "large");
+      byte[] value = new byte[VALUE_BYTES];
+      random.nextBytes(value);
+      cluster.waitForResult(
+          client.commitConditionally(
+              OPTIONS.withTimeout(Duration.ofSeconds(30)),
+              List.of(),
+              writes -> writes.put(key, value)));
+      cluster.runFor(Duration.ofMillis(5));
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void keepsStateAfterCheckpointWithoutDeferredWrite() {
+    runCheckpointDuringWrite(/* partition= */ PARTITION_COUNT);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(readers.getFirst().getCounter("restore_restarts")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-checkpoint-reloads-all-readers",
+      withExceptions = AssertionError.class)
+  void keepsStateAfterCheckpointWithDeferredWrite() {
+    runCheckpointDuringWrite(/* partition= */ 0);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(readers.getFirst().getCounter("restore_restarts")).isZero();
+  }
+
+  @Test
+  void hasDigestsForBackupUnderResidentWrites() {
+    assertThat(measureMaxDigestDelay(RESIDENT_PARTITION_COUNT)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** A backup writes no manifest without the record digests of the newest offset. */
+  @Test
+  @ExpectedToFail(value = "backup-stalls-under-cold-writes", withExceptions = AssertionError.class)
+  void hasDigestsForBackupUnderColdWrites() {
+    assertThat(measureMaxDigestDelay(PARTITION_COUNT)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void readsAfterCheckpointWithKilledReplica() {
+    assertThat(measureReadAfterCheckpoint(SimulatedNode::kill)).isLessThan(Duration.ofSeconds(4));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-checkpoint-with-paused-replica-stops-shard",
+      withExceptions = AssertionError.class)
+  void readsAfterCheckpointWithPausedReplica() {
+    assertThat(measureReadAfterCheckpoint(SimulatedNode::pause)).isLessThan(Duration.ofSeconds(4));
+  }
+
+  /** The first reader cannot load {@code partition} until the other has replaced all files. */
+  private void runCheckpointDuringWrite(int partition) {
+    String readerId = readers.getFirst().getId();
+    SimulatedNode replica = cluster.getNodes(Role.STORAGE).getLast();
+    MessageRule heldReads =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                sent -> sent.message() instanceof ReadFile && sent.senderId().equals(readerId));
+    cluster.waitForResult(
+        client.commitConditionally(
+            OPTIONS, List.of(), writes -> writes.put(createKey(partition, "small"), new byte[1])));
+    long offset = cluster.getLogOracle().getEndOffset();
+    cluster.getOperator().sendRequest(readers.getLast().getId(), CheckpointRequest::new);
+    cluster.pollUntil(
+        "the log is trimmed", () -> replica.getMetric("storage_trim_offset") > offset);
+    cluster.runFor(Duration.ofMillis(200));
+    heldReads.releaseMessages();
+  }
+
+  /** Only the reader with the deferred write remains, as if both had one. */
+  private Duration measureReadAfterCheckpoint(Consumer<SimulatedNode> fault) {
+    fault.accept(cluster.getNodes(Role.STORAGE).getFirst());
+    cluster.runFor(Duration.ofSeconds(3));
+    runCheckpointDuringWrite(/* partition= */ 0);
+    readers.getLast().kill();
+    long startNanos = cluster.getSimulation().getNanoTime();
+    cluster.waitForResult(
+        client.runReadOnly(
+            OPTIONS.withTimeout(Duration.ofSeconds(50)), view -> view.get(createKey(0, "large"))));
+    return Duration.ofNanos(cluster.getSimulation().getNanoTime() - startNanos);
+  }
+
+  private Duration measureMaxDigestDelay(int partitionCount) {
+    cluster
+        .getNodes(Role.STORAGE)
+        .forEach(node -> node.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ofMillis(20)));
+    commitRepeatedly(partitionCount);
+    long maxDelayNanos = 0;
+    for (int count = 0; count < 3; count++) {
+      cluster.runFor(Duration.ofSeconds(2));
+      long offset = cluster.getLogOracle().getEndOffset() - 1;
+      long startNanos = cluster.getSimulation().getNanoTime();
+      var _ = cluster.tryPollUntil(() -> hasRecordDigest(offset), Duration.ofSeconds(5));
+      maxDelayNanos = Math.max(maxDelayNanos, cluster.getSimulation().getNanoTime() - startNanos);
+    }
+    return Duration.ofNanos(maxDelayNanos);
+  }
+
+  private boolean hasRecordDigest(long offset) {
+    return readers.stream()
+        .flatMap(node ->
+            cluster
+                .getOperator()
+                .fetchReply(node.getId(), id -> new DigestRequest(id, offset), DigestReply.class)
+                .stream())
+        .anyMatch(reply -> reply.digests().buckets().equals(BucketRange.ALL));
+  }
+
+  private void commitRepeatedly(int partitionCount) {
+    List<Key> keys =
+        IntStream.range(0, PUTS_PER_COMMIT)
+            .mapToObj(_ -> createKey(random.nextInt(partitionCount), "small"))
+            .toList();
+    var _ =
+        client.commitConditionally(
+            OPTIONS.withTimeout(Duration.ofSeconds(1)),
+            List.of(),
+            writes -> keys.forEach(key -> writes.put(key, new byte[1])));
+    cluster
+        .getSimulation()
+        .schedule(COMMIT_INTERVAL.toNanos(), () -> commitRepeatedly(partitionCount));
+  }
+
+  private static Key createKey(int partition, String sortKey) {
+    return Key.of("seats", "section-" + partition, sortKey);
+  }
+
+  /** The readers have memory for a quarter of the values. Only it causes automatic checkpoints. */
+  private static ClusterSpec createSpec() {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
+    CheckpointSettings defaults = CheckpointSettings.DEFAULT;
+    var checkpoints =
+        new CheckpointSettings(
+            defaults.minLogBytes(),
+            defaults.maxReplayBytes(),
+            /* stepBytes= */ 512,
+            defaults.minBytesPerSecond(),
+            /* takeoverDelayNanos= */ Duration.ofMillis(200).toNanos(),
+            /* minTrimDelayNanos= */ Duration.ofMinutes(1).toNanos());
+    return spec.withSettings(
+        spec.settings()
+            .withCheckpoints(checkpoints)
+            .withReaderMemoryLimit(PARTITION_COUNT * VALUE_BYTES / 4));
+  }
+}

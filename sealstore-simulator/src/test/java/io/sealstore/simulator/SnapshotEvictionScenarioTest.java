@@ -1,0 +1,58 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.TransactionOptions;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A transaction stays open for a few seconds, while other clients only insert new partitions. */
+class SnapshotEvictionScenarioTest {
+  private static final int RECORD_COUNT = 100;
+  private static final int RECORD_BYTES = 40_000;
+
+  @Test
+  void keepsSnapshotBelowMemoryLimit() {
+    assertThat(readAfterInserts(/* limitBytes= */ 10L * RECORD_COUNT * RECORD_BYTES)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "eviction-shortens-snapshots", withExceptions = AssertionError.class)
+  void keepsSnapshotAtMemoryLimit() {
+    assertThat(readAfterInserts(/* limitBytes= */ RECORD_COUNT * RECORD_BYTES / 4)).isEmpty();
+  }
+
+  /** Returns the reason for which the transaction's second read fails. */
+  private static Optional<NotAppliedException.Reason> readAfterInserts(long limitBytes) {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0).withProductionSizes();
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withSettings(spec.settings().withReaderMemoryLimit(limitBytes)))) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(RECORD_COUNT, 1);
+      AsyncTransaction transaction =
+          client
+              .getApi()
+              .beginTransaction(TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1)));
+      cluster.waitForResult(transaction.get(Key.of("seats", "a")));
+      Duration age = Duration.ZERO;
+      for (int index = 0; index < RECORD_COUNT; index++) {
+        age = age.plus(client.commitRecord(index, RECORD_BYTES)).plusMillis(50);
+        cluster.runFor(Duration.ofMillis(50));
+      }
+      assertThat(age).isLessThan(Duration.ofSeconds(30));
+      try {
+        cluster.waitForResult(transaction.get(Key.of("seats", "b")));
+        return Optional.empty();
+      } catch (CompletionException e) {
+        return Optional.of(((NotAppliedException) e.getCause()).getReason());
+      }
+    }
+  }
+}
