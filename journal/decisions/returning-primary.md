@@ -23,7 +23,7 @@ It must not serve again. Yet epoch changes, rolling restarts and a dead standby 
 | The sequencer forwards the query | The manual promises that only sequencer nodes need a route to the other cluster. |
 | The proposing controller has the first lease | Otherwise `standby start` and `upgrade finalize` would wait for the standby. Counting every server with a layout without a standby as confirmed was a wrong guess: a restarted one can have an old layout. |
 | The successor in a switchover has none | The first version gave it one, which [sold a seat twice](../bugs/standby/standby-resumed-successor-promotes-itself.md). |
-| No lease after a forced failover, until `standby start` | The peer is then the lost primary. A marker in `peerTimeline`, which a primary does not use, says so without a new format. |
+| No lease after a forced failover, until `standby start` | The peer is then the lost primary. A marker in `peerTimeline`, which a primary does not use, says so without a new format. A failover in an incomplete switchover sets none, because [that peer can still be promoted](../bugs/standby/standby-forced-primary-returns-without-lease.md). |
 | `standby stop` is the operator's confirmation | It needs no new command, and is durable. |
 
 The model has 2.1M states, and 9 mutants that each admit a request after the failover.

@@ -82,16 +82,21 @@ public final class RoleLease {
   /**
    * A controller whose phase 1 began at {@code prepareNanos} has found no successor of {@code
    * layout}. So a standby that only {@code proposal} has could not have been promoted by then. That
-   * does not hold in a switchover, whose former primary has been a standby since its handover.
+   * does not hold in a switchover, whose former primary has been a standby since its handover. In a
+   * failover, the operator has stopped the peer.
    */
   public void recordProposal(Layout layout, Layout proposal, long prepareNanos) {
     long nextLogId = findStandbyLogId(proposal);
-    if (layout.isPrimary() && nextLogId != findStandbyLogId(layout)) {
+    boolean isSwitchover =
+        !layout.isPrimary()
+            && layout.getReplication().history().id() == proposal.getReplication().history().id();
+    if (!isSwitchover && nextLogId != findStandbyLogId(layout)) {
       proposed = new Confirmation(nextLogId, prepareNanos);
     }
   }
 
-  private static long findStandbyLogId(Layout layout) {
+  /** Returns {@link LogIds#NONE} if {@code layout} requires no lease. */
+  public static long findStandbyLogId(Layout layout) {
     return layout.clusterVersion() >= FIRST_VERSION && layout.getReplication().hasStandby()
         ? layout.getReplication().peer().logId()
         : LogIds.NONE;

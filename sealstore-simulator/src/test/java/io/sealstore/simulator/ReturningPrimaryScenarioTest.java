@@ -149,13 +149,7 @@ class ReturningPrimaryScenarioTest {
 
   @Test
   void commitsNothingAtSuccessorThatWasPausedDuringSwitchover() {
-    MessageRule requests = second.holdMessages(ReplicationRequest.class);
-    first.pollUntil(
-        "the handover",
-        () ->
-            pair.startSwitchover(second) instanceof RoleChanges.Wait
-                && !first.getLayout().isPrimary());
-    first.runFor(Duration.ofSeconds(1));
+    MessageRule requests = handOverWithoutTakeover();
     second.getNodes().forEach(SimulatedNode::pause);
     var _ = pair.cutLink();
     pair.failOver(first);
@@ -165,6 +159,39 @@ class ReturningPrimaryScenarioTest {
     second.pollUntil("the late promotion", () -> second.getLayout().isPrimary());
 
     assertRefusal(second);
+  }
+
+  @Test
+  void yieldsToSuccessorThatWasPromotedByForceAfterFormerPrimary() {
+    MessageRule requests = handOverWithoutTakeover();
+    second.getNodes().forEach(SimulatedNode::losePower);
+    requests.dropMessages();
+    pair.failOver(first);
+    first.runFor(TWO_LEASES);
+    first.waitForResult(putSeat(connectClient(first)));
+    first.getNodes().forEach(SimulatedNode::losePower);
+    first.runFor(Duration.ofSeconds(1)); // Its last announcements are lost.
+    second.getNodes().forEach(SimulatedNode::start);
+    pair.failOver(second);
+
+    first.getNodes().forEach(SimulatedNode::start);
+
+    assertRefusal(first);
+    second.waitForResult(putSeat(connectClient(second)));
+  }
+
+  @Test
+  void deposesSuccessorOfIncompleteSwitchoverWhenItReturns() {
+    MessageRule requests = handOverWithoutTakeover();
+    second.getNodes().forEach(SimulatedNode::losePower);
+    requests.dropMessages();
+    pair.failOver(first);
+
+    second.getNodes().forEach(SimulatedNode::start);
+
+    second.pollUntil(
+        "the deposition",
+        () -> second.getLayout().getReplication().mode() == Replication.Mode.DEPOSED);
   }
 
   @Test
@@ -229,6 +256,18 @@ class ReturningPrimaryScenarioTest {
                 /* historyId= */ 1,
                 /* startOffset= */ 1000))
         .isInstanceOf(RoleChanges.Wait.class);
+  }
+
+  /** Returns the rule that holds the successor's requests for its promotion. */
+  private MessageRule handOverWithoutTakeover() {
+    MessageRule requests = second.holdMessages(ReplicationRequest.class);
+    first.pollUntil(
+        "the handover",
+        () ->
+            pair.startSwitchover(second) instanceof RoleChanges.Wait
+                && !first.getLayout().isPrimary());
+    first.runFor(Duration.ofSeconds(1));
+    return requests;
   }
 
   private static void restartNodes(SimulatedCluster cluster) {

@@ -7,6 +7,7 @@ import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.paxos.AcceptorStore;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.message.LayoutMessage.RoleConfirmation;
 import io.sealstore.protocol.message.LayoutMessage.RoleQuery;
 import io.sealstore.protocol.message.LayoutMessage.TermQuery;
@@ -69,10 +70,18 @@ final class RoleConfirmer {
       lastTermQueryNanos = nowNanos;
       environment
           .getPeer(cluster.getLayout().sequencer().nodeId())
-          .send(new TermQuery(lease.createQuery()));
+          .send(new TermQuery(lease.createQuery(), selectAnnouncedTerm()));
     }
     answerQueries();
     timer.arm(isMember() ? Timing.RETRY_INTERVAL_NANOS : Timing.REFRESH_INTERVAL_NANOS);
+  }
+
+  /** A primary without a lease must not depose a peer that was promoted after it. */
+  private SignedTerm selectAnnouncedTerm() {
+    Replication replication = cluster.getLayout().getReplication();
+    return lease.isValid() && !replication.history().lostRanges().isEmpty()
+        ? replication.signTerm()
+        : SignedTerm.NONE;
   }
 
   private boolean isMember() {
@@ -110,6 +119,9 @@ final class RoleConfirmer {
    */
   private void handleTermQuery(Peer sender, TermQuery request) {
     Layout layout = cluster.getLayout();
+    if (request.query().standbyLogId() == layout.logId()) {
+      cluster.getAmendments().reportTerm(layout, request.term());
+    }
     if (request.query().standbyLogId() == layout.logId()
         && store.isLoaded()
         && layout.layoutServers().isNamed(environment.getSelf())
@@ -130,6 +142,7 @@ final class RoleConfirmer {
     Replication replication = cluster.getLayout().getReplication();
     if (!report.query().sender().equals(environment.getSelf())
         || !lease.isCurrent(report.query())
+        || !report.signedTerm().equals(SignedTerm.NONE)
         || report.term() > replication.term()) {
       return;
     }

@@ -139,15 +139,18 @@ public record Replication(
         nextMode, term + 1, termStartOffset, history, peer, NO_TIMELINE, skipOffset);
   }
 
-  /** Makes this standby the primary of a new history, without the consent of its peer. */
-  public Replication toFailoverTerm(long newHistoryId) {
+  /**
+   * Makes this standby the primary of a new history, without the consent of its peer. Unless it has
+   * copied an offset in this term, that peer may still be a standby of an incomplete switchover.
+   */
+  public Replication toFailoverTerm(long newHistoryId, long lastCopiedOffset) {
     return new Replication(
         Mode.PRIMARY,
         term + FAILOVER_TERM_STEP,
         termStartOffset,
         history.withId(newHistoryId),
         peer,
-        createReplacementMarker(),
+        lastCopiedOffset < termStartOffset ? NO_TIMELINE : createReplacementMarker(),
         skipOffset);
   }
 

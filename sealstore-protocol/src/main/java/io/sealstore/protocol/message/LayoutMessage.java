@@ -243,10 +243,14 @@ public sealed interface LayoutMessage extends Message {
   @Since(6)
   record RoleConfirmation(RoleQuery query) implements LayoutMessage {}
 
-  /** Passes {@code query} through the sequencer to the layout servers of the standby. */
+  /**
+   * Passes {@code query} through the sequencer to the layout servers of the standby.
+   *
+   * @param term deposes a peer that was replaced by force, or is none without a lease
+   */
   @WireId(247)
   @Since(6)
-  record TermQuery(RoleQuery query) implements LayoutMessage {}
+  record TermQuery(RoleQuery query, SignedTerm term) implements LayoutMessage {}
 
   /**
    * A layout server of the standby's {@code epoch} has not voted to end it.

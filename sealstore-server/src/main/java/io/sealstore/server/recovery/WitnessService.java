@@ -2,9 +2,11 @@ package io.sealstore.server.recovery;
 
 import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.NodeHealth;
 import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogHistory;
+import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage.WitnessReply;
 import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
@@ -25,6 +27,7 @@ public final class WitnessService {
 
   private final Environment environment;
   private final LayoutTracker layouts;
+  private final NodeHealth health;
   private final ReadBarrier barrier;
 
   /** The latest of each connection. A later layout can reveal its loss. */
@@ -41,6 +44,7 @@ public final class WitnessService {
   public WitnessService(NodeContext context, ReadBarrier barrier) {
     this.environment = context.environment();
     this.layouts = context.layouts();
+    this.health = context.health();
     this.barrier = barrier;
     environment.addMessageHandler(WitnessRequest.class, this::handleRequest);
     environment.addDisconnectHandler(client -> {
@@ -82,8 +86,9 @@ public final class WitnessService {
     Witness witness =
         isLost ? request.witness() : layout.history().issueWitness(layout.logId(), releasedOffset);
     witnessesByClient.replace(client, witness);
-    client.send(
-        new WitnessReply(request.requestId(), witness, isLost, layout.getReplication().signTerm()));
+    SignedTerm term =
+        health.hasRoleLease.getAsBoolean() ? layout.getReplication().signTerm() : SignedTerm.NONE;
+    client.send(new WitnessReply(request.requestId(), witness, isLost, term));
   }
 
   private void handleLayout(Layout layout) {

@@ -1,10 +1,12 @@
 package io.sealstore.transaction.standby;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.RoleLease;
 import io.sealstore.log.sequencer.CopyTarget;
 import io.sealstore.log.sequencer.Sequencer;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.MirrorHealth;
 import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
@@ -60,7 +62,9 @@ public final class PeerService {
       return;
     }
     lag = null;
+    // The layout servers of a primary that needs leases announce its term while they have one.
     if (layout.isPrimary()
+        && RoleLease.findStandbyLogId(layout) == LogIds.NONE
         && replication.hasPeer()
         && !replication.history().lostRanges().isEmpty()
         && layout.sequencer().equals(environment.getSelf())) {

@@ -223,7 +223,8 @@ public final class RoleChanges {
               .formatted(NANOSECONDS.toMillis(FAILOVER_WAIT_NANOS)));
     }
     return new ChangeStandby(
-        new ReplicationChange(layout.epoch(), own.toFailoverTerm(historyId), startOffset));
+        new ReplicationChange(
+            layout.epoch(), own.toFailoverTerm(historyId, standby.watermark() - 1), startOffset));
   }
 
   private static Step refuseReplacedStandby(Replication primary) {
