@@ -31,6 +31,7 @@
     <module>sealstore-peers</module>
     <module>sealstore-ycsb</module>
     <module>examples/booking-service</module>
+    <module>checks</module>
     <module>sealstore-system-test</module>
     <module>sealstore-architecture-test</module>
   </modules>
