@@ -126,6 +126,26 @@ final class KeyChecker {
     return call.deadlineMillis > 0 || (call.api.equals("http") && !call.hasFixedId);
   }
 
+  /** With a lifetime key, a call that ends without a commit fences the calls that are running. */
+  private static boolean mayHaveFenced(History.Call other, History.Call call) {
+    if (call.deadlineMillis > 0
+        || call.storedResult != null
+        || other.id == call.id
+        || other.startNanos >= call.endNanos) {
+      return false;
+    }
+    // The fence of a call that got no answer can reach the log after that call has ended.
+    return switch (other.outcome) {
+      case COMMITTED, DUPLICATE -> false;
+      case UNKNOWN, PENDING -> true;
+      case NOT_APPLIED ->
+          other.endNanos > call.startNanos
+              || other.reason.equals("TIMEOUT")
+              || other.reason.equals("CLOSED");
+      default -> other.endNanos > call.startNanos;
+    };
+  }
+
   private void checkAnswer(
       History.Call call,
       List<History.Call> calls,
@@ -176,6 +196,7 @@ final class KeyChecker {
       checker.report("UNJUSTIFIED_KEY_REUSE", formatCalls(calls) + call);
     }
     if ("ALREADY_REFUSED".equals(call.reason)
+        && calls.stream().noneMatch(other -> mayHaveFenced(other, call))
         && refusers.stream()
             .noneMatch(other ->
                 other.fingerprint.equals(call.fingerprint)
