@@ -13,10 +13,11 @@ A paused gateway applied 8 of 8 commits that were sent after `access revoke` had
 The lease lasts 4 s from the sending of a poll, and the command waits 5 s. A lease of 2 s would have kept the command's former 3 s, but commits take 1.7 s at the peak, and polls wait for the same readers.
 
 Stale reads, feeds and administrative requests need no lease. A node that reaches no log cannot tell whether the cluster is down or has revoked somebody, so it must either refuse them in every outage or answer under old grants.
-After a pause it can tell that it has not asked, so it refuses stale reads too, for up to 2 s, and closes the connections whose requests were waiting.
+After a pause it can tell that it has not asked, so it refuses stale reads too, for up to 2 s.
+A gateway closes its clients' connections whenever its lease ends, which drops the waiting requests. At first it [did so only after a pause](../bugs/security/access-cut-off-gateway-appends-after-revocation.md).
 
 ## Cost, only with TLS
 
-- If no reader answers for 4 s, gateways refuse commits as unavailable instead of queueing them. They resume one poll, at most 0.2 s, after the readers.
+- If no reader answers for 4 s, gateways close their clients' connections once, and refuse commits as unavailable instead of queueing them. They resume one poll, at most 0.2 s, after the readers.
 - If the settings' shard has no reader, and the other readers restart or the gateways lose their last read, all shards wait for it.
 - Each request compares two cached clock readings. Each node writes one small file for each change of a rule.

@@ -9,6 +9,7 @@
 **Fix.** Grants have a [lease](../../decisions/lease-of-grants.md) of 4 s, and a command waits 5 s for a node that does not confirm. Each node stores its rules in the file `access` before it confirms them.
 
 **What remains.** A node that runs but cannot reach the log still answers stale reads, feeds and administrators under its last grants. It cannot tell that from an outage of the whole cluster, in which these must work. The command lists it.
+The same holds while the settings have changed, and their shard has lost its readers before the node has read them.
 A node with an empty directory knows no revocation until it reaches a gateway.
 
 **Cost.** See the decision.

@@ -11,6 +11,8 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.AdminMessage.StatusReply;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.AdminMessage.TimeReply;
 import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -30,6 +32,7 @@ import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.IdentityRule;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -173,14 +176,27 @@ class RevocationTest {
   @Test
   void servesOtherShardUntilNoReaderCanConfirmGrants() throws Exception {
     Key key = createKey("event", OTHER_SHARD);
-    try (SealstoreClient client = secure.connectClient("read-write")) {
+    ClientConfig config = ClientConfig.load(secure.cluster().getClusterFile());
+    try (SealstoreClient client = secure.connectClient("read-write");
+        var waiter = new AdminClient(config.toClusterAddresses())) {
       client.runReadOnly(tx -> tx.get(key));
       secure.cluster().killNode(getReaderId(SETTINGS_SHARD));
       Thread.sleep(Duration.ofNanos(2 * SettingsLease.DURATION_NANOS));
 
       client.commitConditionally(Map.of(), writes -> writes.put(key, VALUE));
 
+      // A gateway answers no request for the status, so this one waits as a commit could.
+      var waitingRequest =
+          waiter.sendRequest(
+              "gateway-1", StatusRequest::new, StatusReply.class, ProcessCluster.TIMEOUT);
+      waiter
+          .sendRequest("gateway-1", TimeRequest::new, TimeReply.class, ProcessCluster.TIMEOUT)
+          .exceptionally(_ -> null)
+          .join();
       secure.cluster().killNode(getReaderId(OTHER_SHARD));
+      assertThat(catchThrowable(waitingRequest::join))
+          .cause()
+          .isNotInstanceOf(SocketTimeoutException.class);
       TransactionOptions options = DEFAULT.withTimeout(Duration.ofSeconds(1));
       waitUntilFailure(
           () -> client.runReadOnly(options, tx -> tx.get(key)), "does not know the grants");

@@ -53,6 +53,7 @@ class SecureStandbyTest {
     assertThat(east.runCommand("access quota batch --rate=1 --json").assertSuccess())
         .contains("standby/gateway-1");
     west.cluster().killNodes();
+    east.runCommand("credentials retire-authorities").assertFailure("could cut it off");
     east.runCommand("access revoke leaked").assertSuccess();
     east.runCommand("feed create audit").assertSuccess();
     east.cluster().killNodes();

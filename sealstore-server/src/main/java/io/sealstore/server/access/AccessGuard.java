@@ -304,7 +304,7 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
 
   /** The waiting requests were admitted under settings that may have changed since. */
   @Override
-  public void handlePause() {
+  public void handleLeaseEnd() {
     if (knowsSettings && isGateway()) {
       host.disconnectIdentities(identity -> identity.access() != Access.NODE);
     }

@@ -27,6 +27,7 @@ public final class SettingsLease {
   private Poll lastPoll;
   private Poll answeredPoll;
   private long resumeNanos;
+  private boolean isEndReported = true;
 
   SettingsLease(Environment environment) {
     this.environment = environment;
@@ -35,20 +36,23 @@ public final class SettingsLease {
     this.resumeNanos = answeredPoll.nanos();
   }
 
-  /** Returns whether the lease has ended during a pause that precedes this request. */
+  /** Returns whether the lease has ended since the last request, or is ended after a pause. */
   boolean recordRequest(long requestId) {
     boolean hasPaused = hasElapsed(lastPoll, PAUSE_NANOS);
     lastPoll = createPoll(requestId);
     resumeNanos = hasPaused ? lastPoll.nanos() : resumeNanos;
     unansweredPolls.removeIf(poll -> hasElapsed(poll, DURATION_NANOS));
     unansweredPolls.addLast(lastPoll);
-    return hasPaused && !isValid();
+    boolean isEndNew = !isValid() && (hasPaused || !isEndReported);
+    isEndReported |= isEndNew;
+    return isEndNew;
   }
 
   void recordReply(long requestId) {
     while (!unansweredPolls.isEmpty() && unansweredPolls.getFirst().requestId() <= requestId) {
       answeredPoll = unansweredPolls.removeFirst();
     }
+    isEndReported &= !isValid();
   }
 
   boolean isValid() {

@@ -33,8 +33,8 @@ final class SettingsPoller {
     /** Follows each reply that shows the applied settings to be current. */
     void confirmSettings();
 
-    /** Precedes the first poll after a pause that has outlasted the lease. */
-    void handlePause();
+    /** Precedes the first poll after the end of the lease, and after any pause without one. */
+    void handleLeaseEnd();
 
     /** Returns false while the log may lack changes that were confirmed to an operator. */
     boolean isLogComplete();
@@ -97,7 +97,7 @@ final class SettingsPoller {
     Peer gateway = answeredRequestId == lastRequestId ? lastGateway : null;
     var request = new SettingsRequest(++lastRequestId, version);
     if (lease.recordRequest(lastRequestId)) {
-      listener.handlePause();
+      listener.handleLeaseEnd();
     }
     String selfId = environment.getSelf().nodeId();
     if (topology.getNodeIds(Role.GATEWAY).contains(selfId)) {

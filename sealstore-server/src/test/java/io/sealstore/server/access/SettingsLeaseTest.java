@@ -56,6 +56,8 @@ class SettingsLeaseTest {
     lease.recordReply(1);
     assertThat(lease.isValid()).isFalse();
     assertThat(lease.isResuming()).isFalse();
+    assertThat(lease.recordRequest(++lastRequestId)).as("the first poll after the end").isTrue();
+    runPolls(POLLS_PER_LEASE);
   }
 
   @Test

@@ -32,6 +32,9 @@ public final class AuthorityRotation {
   /** A node reloads its files within about two seconds. */
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Either cluster can be the standby. */
+  private static final String PEER_PREFIX = "peer/";
+
   private final Path clusterFile;
   private final ClusterConfig config;
   private final CredentialIssuer issuer;
@@ -77,6 +80,7 @@ public final class AuthorityRotation {
     Principal signer = issuer.readSignerName();
     waitForNodes(
         trust -> trust.authorityNames().contains(signer),
+        /* needsPeer= */ false,
         "do not trust the authority that signs; give them the new ca.crt. In the other cluster of a"
             + " pair, run 'sealstore credentials add-authority --authority-of' with this cluster file");
     return issuer.renewCredentials(names);
@@ -88,6 +92,7 @@ public final class AuthorityRotation {
     Principal signer = issuer.readSignerName();
     waitForNodes(
         trust -> trust.issuerName().equals(signer),
+        /* needsPeer= */ true,
         "have a certificate of another authority; first run 'sealstore credentials renew' in their"
             + " cluster, and copy its files");
     return issuer.retireAuthorities();
@@ -129,7 +134,7 @@ public final class AuthorityRotation {
   }
 
   /** A cluster whose certificates have expired cannot start, so no answer is required. */
-  private void waitForNodes(Predicate<NodeTrust> isReady, String problem)
+  private void waitForNodes(Predicate<NodeTrust> isReady, boolean needsPeer, String problem)
       throws IOException, InterruptedException {
     List<NodeAddress> nodes = listNodesOfPair();
     Map<String, NodeTrust> trustsById = fetchTrusts(nodes);
@@ -138,6 +143,13 @@ public final class AuthorityRotation {
             .filter(node -> !node.isElastic() && !trustsById.containsKey(node.id()))
             .map(NodeAddress::id)
             .toList();
+    if (needsPeer
+        && nodes.stream().map(NodeAddress::id).anyMatch(AuthorityRotation::isOfPeer)
+        && trustsById.keySet().stream().noneMatch(AuthorityRotation::isOfPeer)) {
+      throw new IOException(
+          "no node of the other cluster of the pair answers, and this step could cut it off;"
+              + " start it, or run 'sealstore standby stop'");
+    }
     Polling.waitUntil(
         RELOAD_TIMEOUT,
         () -> {
@@ -155,6 +167,10 @@ public final class AuthorityRotation {
     }
   }
 
+  private static boolean isOfPeer(String nodeId) {
+    return nodeId.startsWith(PEER_PREFIX);
+  }
+
   private List<NodeAddress> listNodesOfPair() {
     List<NodeAddress> nodes = new ArrayList<>(config.listAddresses());
     try (var admin =
@@ -162,9 +178,8 @@ public final class AuthorityRotation {
         PeerCluster peer = admin.connectPeer(admin.fetchLayout())) {
       if (peer != null) {
         for (NodeAddress node : peer.fetchNodes().orElseGet(peer::listKnownNodes)) {
-          // Either cluster can be the standby.
           nodes.add(
-              new NodeAddress("peer/" + node.id(), node.host(), node.port(), node.isElastic()));
+              new NodeAddress(PEER_PREFIX + node.id(), node.host(), node.port(), node.isElastic()));
         }
       }
     } catch (IOException
