@@ -44,3 +44,11 @@ The test's premise was wrong. The elastic gateways now have a site of their own.
 
 **`RestoreTest.acceptsNothingOfAnEarlierLog`.** `log verify` exited with 3, which is its documented answer when a trim overtakes it. By reading, a requested checkpoint is trimmed through its request at once,
 and through the start of its tables 5 s later. The test now waits for the second trim, and still requires the exit code 0. The failure itself was not reproduced.
+
+## Another test that needed a lucky seed
+
+Found by a developer (a model). `SlowDiskLoadScenarioTest.admitsBurstAfterLightLoadOnSlowDisks` failed at 600 ms after an unrelated change of the simulator's schedule. It failed with one of the seeds 1 to 6 both before and after that change.
+Its disk tasks took a random time of up to 1.2 s, and an append waits for two, so three round trips took 1.55 to 1.67 s. The gateway then refused commits, as the manual says for appends of over 1.5 s, and as `AppendWindowTest` requires.
+The test was written when the window learned its base latency, and [the fixed target](../../decisions/one-latency-target.md) left it passing by chance.
+That case now uses tasks of exactly 600 ms, and a new one of 700 ms comes closer to the limit. The random case of 400 ms, the seed, the load and the assertion are unchanged.
+Disks with spare bandwidth whose appends sometimes take over 1.5 s still cause needless refusals (`slow-syncs-pass-for-saturation`).

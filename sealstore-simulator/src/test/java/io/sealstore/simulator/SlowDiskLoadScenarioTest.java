@@ -68,12 +68,23 @@ class SlowDiskLoadScenarioTest {
     assertRecordHasExpired();
   }
 
+  /**
+   * An append waits for the running task and for its own, and counts as queued after 1.5 s. Two
+   * random tasks take up to four times their mean.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {400, 600})
-  void admitsBurstAfterLightLoadOnSlowDisks(int latencyMillis) {
+  @CsvSource({"400, true", "600, false", "700, false"})
+  void admitsBurstAfterLightLoadOnSlowDisks(int latencyMillis, boolean isRandom) {
     SimulatedClient client = cluster.connectClient();
     for (int step = 1; step <= 600; step++) {
-      setDiskLatency(Math.min(2 * step, latencyMillis));
+      int stepMillis = Math.min(2 * step, latencyMillis);
+      if (isRandom) {
+        setDiskLatency(stepMillis);
+      } else {
+        cluster
+            .getNodes(Role.STORAGE)
+            .forEach(node -> node.setDiskTaskDuration(Duration.ofMillis(stepMillis)));
+      }
       startPuts(client, /* putCount= */ 1, new byte[100]);
       cluster.runFor(Duration.ofMillis(20));
     }
