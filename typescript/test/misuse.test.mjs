@@ -47,6 +47,21 @@ test("commits nothing if the function ends during a read, however late the write
   assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
 });
 
+test("commits nothing if work without a read follows the function's end", {
+  todo: "typescript-late-call-commits-part",
+}, async (context) => {
+  const client = connectClient(context);
+  const [from, to] = ["from", "to"].map(createPartition().createKey);
+
+  const call = client.runTransaction((transaction) => {
+    transaction.put(from, "-5");
+    setImmediate(() => call.then(() => transaction.put(to, "5")).catch(() => {}));
+  });
+  await Promise.allSettled([call]);
+
+  assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
+});
+
 test("refuses a feed's position or log id that may have been rounded", async (context) => {
   const client = connectClient(context);
 

@@ -12,4 +12,4 @@
 
 **Cost.** A function that starts a read and never awaits it now fails.
 
-**Tests.** "commits nothing if the function ends during a read" in `misuse.test.mjs`.
+**Tests.** "commits nothing if the function ends during a read" in `misuse.test.mjs`. The next test shows the open case, and is marked `todo`.

@@ -8,7 +8,7 @@
 
 **Fix.** A call has a start position, and every attempt requires that its key was not written since ([the decision](../../decisions/start-of-a-call.md)). Otherwise the call closes its key and ends with `ALREADY_REFUSED`.
 
-**Limit.** A call whose first request has not reached the cluster equals a later call, which the manual lets commit. A key with a deadline has no such limit.
+**Limit.** A call whose first request has not reached the cluster equals a later call, which the manual lets commit. A key with a deadline has no such limit. `refusesCallWhoseFirstRequestArrivesAfterRefusal` shows it, and is expected to fail.
 
 **Cost.** Only for keys with a lifetime. Java sends one more keyless read beside the first attempt, and one validation before the commit of a retry. Python fetches its id before the function instead of after it, so a call without writes has one more round trip. A call fails with `SNAPSHOT_TOO_OLD` once the readers no longer know the writes since its start. A writer cannot commit while other calls keep refusing its key.
 

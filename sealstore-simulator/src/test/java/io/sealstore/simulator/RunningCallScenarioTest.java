@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call whose key has a lifetime is still running when another call with that key ends. */
 class RunningCallScenarioTest {
@@ -66,6 +67,22 @@ class RunningCallScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "delayed-first-request-passes-refusal: it equals the request of a later call",
+      withExceptions = AssertionError.class)
+  void refusesCallWhoseFirstRequestArrivesAfterRefusal() {
+    MessageRule requests =
+        cluster.getNetwork().holdMessages(sent -> sent.senderId().equals(firstClient.getId()));
+    var call = sellInFunction(first, OPTIONS);
+
+    refuseCall();
+    requests.releaseMessages();
+    var _ = awaitFailure(call);
+
+    assertThat(countSales()).isZero();
+  }
+
+  @Test
   void commitsConditionallyFromOriginThatPrecedesEarlierRefusal() {
     var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
     refuseCall();
@@ -73,15 +90,20 @@ class RunningCallScenarioTest {
     assertThat(awaitKind(sellConditionally(first, OPTIONS))).isEqualTo(Kind.COMMITTED);
   }
 
+  /** After 70 s, the readers have discarded the snapshot of the first id. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesLaterAttemptOfCallerOnlyAfterRefusal(boolean isRefused) {
+  @CsvSource({"false, 0", "true, 0", "false, 70", "true, 70"})
+  void refusesLaterAttemptOfCallerOnlyAfterRefusal(boolean isRefused, int delaySeconds) {
     String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     assertThat(awaitFailure(commitAttempt(firstId, firstId, Precondition.ofPresence(SEAT))))
         .hasMessageContaining("CONDITION_FAILED");
     if (isRefused) {
       refuseCall();
     }
+    cluster.waitForResult(
+        second.commitConditionally(
+            TransactionOptions.DEFAULT, List.of(), writes -> writes.put(SOLD, new byte[1])));
+    cluster.runFor(Duration.ofSeconds(delaySeconds));
     String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
 
     var _ = awaitFailure(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT)));

@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
@@ -329,10 +330,11 @@ final class ConditionalCommit implements Commit.Listener {
       contender.abandonTurn();
       call.reportStoredFence();
     } else if (isAfterStart && (fixedId == null || isRetriedByCaller)) {
-      contender.abandonTurn();
-      call.failCall(
-          record.isOmitted() ? FenceCheck.createHistoryFailure() : FenceCheck.createRefusal(),
-          writes);
+      if (record.isOmitted()) {
+        advanceStart(call);
+      } else {
+        endCall(call, FenceCheck.createRefusal());
+      }
     } else if (isAfterStart || isFixedIdDecided) {
       cancelFixedId(call, record);
     } else {
@@ -348,6 +350,29 @@ final class ConditionalCommit implements Commit.Listener {
         sendCommit();
       }
     }
+  }
+
+  /** The conflict table outlasts the readers' old versions, and their restart. */
+  private void advanceStart(KeyedCall<?> call) {
+    var start = CompletableFuture.completedFuture(new Position(startPosition));
+    requireNonNullElseGet(
+            call.getFenceCheck(),
+            () -> new FenceCheck(session, options, deadlineNanos, call.recordKey, start))
+        .validateKey(
+            position -> {
+              startPosition = position;
+              if (isFixedIdDecided) {
+                failWithConflict();
+              } else {
+                sendCommit();
+              }
+            },
+            failure -> endCall(call, failure));
+  }
+
+  private void endCall(KeyedCall<?> call, RuntimeException failure) {
+    contender.abandonTurn();
+    call.failCall(failure, writes);
   }
 
   private void cancelFixedId(KeyedCall<?> call, VersionedValue record) {

@@ -32,16 +32,18 @@ final class FenceCheck {
 
   private long logId;
 
-  /** Sends the barrier. */
-  FenceCheck(Session session, TransactionOptions options, long deadlineNanos, Key recordKey) {
+  /** {@code start} completes on the environment's thread, with a position of the current log. */
+  FenceCheck(
+      Session session,
+      TransactionOptions options,
+      long deadlineNanos,
+      Key recordKey,
+      CompletableFuture<Position> start) {
     this.session = session;
     this.options = options;
     this.deadlineNanos = deadlineNanos;
     this.recordKey = recordKey;
-    this.start =
-        new LatestPositionRead(session, options, deadlineNanos, /* minimumPosition= */ 0)
-            .startRequest()
-            .thenApply(this::recordStart);
+    this.start = start.thenApply(this::recordStart);
   }
 
   /** Returns the failure of a call whose start a write of its unused key has followed. */
@@ -53,7 +55,7 @@ final class FenceCheck {
   }
 
   /** Returns the failure of a call whose start precedes the writes that the readers know. */
-  static NotAppliedException createHistoryFailure() {
+  private static NotAppliedException createHistoryFailure() {
     return new NotAppliedException(
         Reason.SNAPSHOT_TOO_OLD,
         null,
@@ -64,8 +66,9 @@ final class FenceCheck {
     return start.isDone();
   }
 
+  /** Passes the start, or a later position through which the key is unwritten. */
   void awaitStart(LongConsumer onStart, Consumer<RuntimeException> onFailure) {
-    awaitResult(start, position -> onStart.accept(position.value()), onFailure);
+    awaitResult(start, position -> onStart.accept(checkedPosition), onFailure);
   }
 
   /** Runs {@code onUnwritten} if no write of the key lies between the start and the snapshot. */
@@ -75,10 +78,17 @@ final class FenceCheck {
           if (snapshot <= checkedPosition) {
             onUnwritten.run();
           } else {
-            awaitResult(
-                new KeyValidation().startRequest(), position -> onUnwritten.run(), onFailure);
+            validateKey(position -> onUnwritten.run(), onFailure);
           }
         },
+        onFailure);
+  }
+
+  /** Passes the end of the log, if the key is unwritten since the start, which must be known. */
+  void validateKey(LongConsumer onUnwritten, Consumer<RuntimeException> onFailure) {
+    awaitResult(
+        new KeyValidation().startRequest(),
+        position -> onUnwritten.accept(position.value()),
         onFailure);
   }
 

@@ -94,7 +94,10 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     Runnable startAttempts =
         () -> {
           if (!hasFixedId && !key.storesRefusal()) {
-            fenceCheck = new FenceCheck(session, options, deadlineNanos, recordKey);
+            var barrier =
+                new LatestPositionRead(session, options, deadlineNanos, /* minimumPosition= */ 0);
+            fenceCheck =
+                new FenceCheck(session, options, deadlineNanos, recordKey, barrier.startRequest());
           }
           start.run();
         };
