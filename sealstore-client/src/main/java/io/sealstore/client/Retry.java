@@ -19,7 +19,7 @@ public record Retry(Cause cause, Optional<Key> key) {
     SNAPSHOT_TOO_OLD,
     /**
      * The attempt wrote nothing, and its reads were too many to validate or used the snapshot view.
-     * {@link ReadMode#BARRIER} avoids this.
+     * Or that view returned a record that may have expired. {@link ReadMode#BARRIER} avoids this.
      */
     UNVALIDATED_READS
   }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,27 @@ class StaleExpiryScenarioTest {
 
     cluster.waitForResult(startScan());
     assertThat(scannedKeys).containsExactly(HOLD);
+  }
+
+  /** The tracked first read takes no barrier. */
+  @Test
+  void commitsNothingOnUntrackedReadAtGatewayThatIsCutOff() {
+    Key ticket = Key.of("ticket", "1");
+    Runnable repair = cluster.getNetwork().blockLinks(LOG_IDS, List.of("gateway"));
+    cluster.runFor(OUTAGE);
+
+    var isHeld =
+        client.runTransaction(transaction -> {
+          transaction.put(Key.of("order", "1"), new byte[1]);
+          return transaction
+              .get(ticket)
+              .thenCompose(_ -> transaction.getSnapshotView().get(HOLD))
+              .thenApply(Optional::isPresent);
+        });
+    cluster.runFor(Duration.ofMillis(100));
+    repair.run();
+
+    assertThat(cluster.waitForResult(isHeld).value()).isFalse();
   }
 
   private CompletableFuture<?> startScan() {

@@ -231,6 +231,12 @@ final class Attempt {
     }
   }
 
+  /** A commit checks only the expiry times of tracked reads. */
+  boolean needsBarrierForExpiry() {
+    return reads.mayHaveOverdueUntrackedRead(snapshotTime.passedMillis())
+        && !transaction.getSnapshotPolicy().isFreshEnough();
+  }
+
   SnapshotSelector createSelector() {
     SnapshotPolicy policy = transaction.getSnapshotPolicy();
     SnapshotSelector selector =

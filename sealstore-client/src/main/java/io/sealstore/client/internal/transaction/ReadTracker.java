@@ -26,6 +26,7 @@ final class ReadTracker {
   /** As {@link #earliestExpiryMillis}, without the records that the attempt's turn has pinned. */
   private long validUntilMillis = Validity.NEVER;
 
+  private long earliestUntrackedExpiryMillis = Validity.NEVER;
   private long logTimeMillis;
   private long reservationId;
   private boolean hasUnpurgedRecord;
@@ -42,6 +43,15 @@ final class ReadTracker {
     return hasUnpurgedRecord;
   }
 
+  /**
+   * Returns whether an untracked read may have returned an overdue record. A gateway's time without
+   * a barrier, {@code passedMillis}, is up to 1 s old, and 0 while it does not reach the log.
+   */
+  boolean mayHaveOverdueUntrackedRead(long passedMillis) {
+    return earliestUntrackedExpiryMillis != Validity.NEVER
+        && (passedMillis == 0 || earliestUntrackedExpiryMillis <= passedMillis);
+  }
+
   void addReply(ReadTime time) {
     logTimeMillis = time.logTimeMillis();
     hasUnpurgedRecord |= time.hasUnpurgedRecord();
@@ -52,6 +62,9 @@ final class ReadTracker {
    * through, and nothing may commit on that, even if its read is not tracked.
    */
   void addExpiry(Key key, long expiryMillis, ReadTime time, boolean isTracked) {
+    if (expiryMillis != Mutation.NO_EXPIRY && !isTracked) {
+      earliestUntrackedExpiryMillis = Math.min(earliestUntrackedExpiryMillis, expiryMillis);
+    }
     if (expiryMillis != Mutation.NO_EXPIRY && (isTracked || time.isOverdue(expiryMillis))) {
       if (expiryMillis < earliestExpiryMillis) {
         earliestExpiryMillis = expiryMillis;

@@ -273,6 +273,9 @@ final class TransactionRunner<T extends @Nullable Object>
     }
     if (readFailure != null) {
       handleFailure(readFailure);
+    } else if (isCommit && attempt.needsBarrierForExpiry() && canRetry()) {
+      snapshotPolicy.requireBarrier();
+      retryTransaction(new Retry(Retry.Cause.UNVALIDATED_READS, Optional.empty()));
     } else if (isCommit) {
       commitAttempt();
     } else {
