@@ -83,12 +83,16 @@ class QuotaTest {
                   "table", "drop", "seat", "--config=" + secure.cluster().getClusterFile())
               .start();
       try (var admin = new SettingsAdmin(ClientConfig.load(secure.cluster().getClusterFile()))) {
-        while (admin.fetchSettings().droppedTables().isEmpty()) {
+        // The first batch deletes this key, and the next ones have been planned by then.
+        Key firstKey = Key.of("seat", "p", "0-0");
+        while (client.runReadOnly(tx -> tx.get(firstKey)).value().isPresent()) {
           assertThat(firstDrop.isAlive()).isTrue();
         }
         sendSignal(firstDrop, "STOP");
-        secure.runCommand("table drop seat").assertSuccess();
-        putRecords(client, "seat", 200);
+        // This fails if the first has cleared the flag before the signal.
+        var _ = secure.runCommand("table drop seat");
+        assertThat(admin.fetchSettings().droppedTables()).isEmpty();
+        IntStream.range(0, 20).forEach(index -> growPartition(client, "seat", index));
 
         sendSignal(firstDrop, "CONT");
 
@@ -98,7 +102,7 @@ class QuotaTest {
       }
       List<VersionedRecord> records = new ArrayList<>();
       client.scanTable("seat", records::addAll);
-      assertThat(records).hasSize(200);
+      assertThat(records.size()).isEqualTo(100_000);
     }
   }
 
