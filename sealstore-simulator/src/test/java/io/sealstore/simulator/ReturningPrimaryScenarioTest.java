@@ -180,6 +180,50 @@ class ReturningPrimaryScenarioTest {
     second.waitForResult(putSeat(connectClient(second)));
   }
 
+  /** A client of the earlier promotion presents its higher term to the later one. */
+  @Test
+  void takesNoLeaseFromDeposedPeer() {
+    MessageRule requests = handOverWithoutTakeover();
+    second.getNodes().forEach(SimulatedNode::losePower);
+    requests.dropMessages();
+    pair.failOver(first);
+    var notice = new TermNotice(first.getLayout().getReplication().signTerm());
+    first.getNodes().forEach(SimulatedNode::losePower);
+    first.runFor(Duration.ofSeconds(1)); // Its last announcements are lost.
+    second.getNodes().forEach(SimulatedNode::start);
+    pair.failOver(second);
+    second.waitForResult(putSeat(connectClient(second)));
+    second
+        .getNodes(Role.LAYOUT)
+        .forEach(node -> second.getOperator().sendRequest(node.getId(), _ -> notice));
+    second.pollUntil(
+        "the deposition",
+        () -> second.getLayout().getReplication().mode() == Replication.Mode.DEPOSED);
+
+    first.getNodes().forEach(SimulatedNode::start);
+
+    assertRefusal(first);
+  }
+
+  @Test
+  @ExpectedToFail(value = "two-forced-promotions", withExceptions = AssertionError.class)
+  void commitsNothingAtSuccessorThatWasPromotedByForceBeforeFormerPrimary() {
+    MessageRule requests = handOverWithoutTakeover();
+    first.getNodes().forEach(SimulatedNode::losePower);
+    requests.dropMessages();
+    var _ = pair.cutLink();
+    pair.failOver(second);
+    second.getNodes().forEach(SimulatedNode::losePower);
+    first.getNodes().forEach(SimulatedNode::start);
+    pair.failOver(first);
+
+    second.getNodes().forEach(SimulatedNode::start);
+    CompletableFuture<?> sale = putSeat(connectClient(second));
+    second.runFor(TWO_LEASES);
+
+    assertThat(sale.state()).isNotEqualTo(Future.State.SUCCESS);
+  }
+
   @Test
   void deposesSuccessorOfIncompleteSwitchoverWhenItReturns() {
     MessageRule requests = handOverWithoutTakeover();

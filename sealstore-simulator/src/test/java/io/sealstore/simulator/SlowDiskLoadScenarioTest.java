@@ -98,6 +98,14 @@ class SlowDiskLoadScenarioTest {
     assertThat(commitCount).isEqualTo(startedPutCount);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "slow-syncs-pass-for-saturation",
+      withExceptions = AssertionFailedError.class)
+  void admitsBurstOnDisksAboveLatencyTarget() {
+    admitsBurstAfterLightLoadOnSlowDisks(/* latencyMillis= */ 1100, /* isRandom= */ false);
+  }
+
   /** No writes, one small commit or a moderate load precede a rise to 12 MB in flight. */
   @ParameterizedTest
   @CsvSource({"0, 0", "1, 100", "60, 100000"})

@@ -115,7 +115,8 @@ final class RoleConfirmer {
 
   /**
    * In the standby. The votes of f+1 members decide a failover, so f+1 others show that none was
-   * decided. Another incarnation than the named one may have forgotten its vote.
+   * decided. Another incarnation than the named one may have forgotten its vote. A deposed cluster
+   * may have been promoted after the one that asks, and have committed.
    */
   private void handleTermQuery(Peer sender, TermQuery request) {
     Layout layout = cluster.getLayout();
@@ -123,6 +124,7 @@ final class RoleConfirmer {
       cluster.getAmendments().reportTerm(layout, request.term());
     }
     if (request.query().standbyLogId() == layout.logId()
+        && layout.getReplication().mode() != Replication.Mode.DEPOSED
         && store.isLoaded()
         && layout.layoutServers().isNamed(environment.getSelf())
         && !store.getState().acceptedLayout().isBootstrapped()
