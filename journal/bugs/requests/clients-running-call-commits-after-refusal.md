@@ -11,5 +11,6 @@
 **Limit.** A call whose first request has not reached the cluster equals a later call, which the manual lets commit. A key with a deadline has no such limit. `refusesCallWhoseFirstRequestArrivesAfterRefusal` shows it, and is expected to fail.
 
 **Cost.** Only for keys with a lifetime. Java sends one more keyless read beside the first attempt, and one validation before the commit of a retry. Python fetches its id before the function instead of after it, so a call without writes has one more round trip. A call fails with `SNAPSHOT_TOO_OLD` once the readers no longer know the writes since its start. A writer cannot commit while other calls keep refusing its key.
+The median of "get and put with an idempotency key" in `bench-api`, one call at a time on 32 idle cores, in three alternating runs: 4.75, 3.62 and 3.57 ms before, and 4.55, 4.33 and 3.90 ms after. Peak throughput was not measured.
 
 **Tests.** `RunningCallScenarioTest.refusesRunningCallsThatPrecedeRefusal` and `refusesLaterAttemptOfCallerOnlyAfterRefusal`, four conformance cases, two Java mutants, and `rule9_running_call_passes_fence`. The tests of a writer beside pollers now use a key that stores refusals; with a plain key they expect the refusal.

@@ -83,6 +83,22 @@ class RunningCallScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "expired-commit-reported-as-refusal: an expired record looks like a fence",
+      withExceptions = AssertionError.class)
+  void reportsNoRefusalAfterCommitWhoseKeyHasExpired() {
+    var slowStage = new CompletableFuture<Boolean>();
+    var call = first.runTransaction(OPTIONS, tx -> slowStage.thenRun(() -> addSale(tx)));
+    cluster.runFor(Duration.ofMillis(50));
+    var _ = awaitKind(sellInFunction(second, OPTIONS));
+    cluster.runFor(KEY.lifetime().plusSeconds(2));
+
+    slowStage.complete(true);
+
+    assertThat(String.valueOf(awaitFailure(call))).doesNotContain("ALREADY_REFUSED");
+  }
+
+  @Test
   void commitsConditionallyFromOriginThatPrecedesEarlierRefusal() {
     var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
     refuseCall();

@@ -51,7 +51,7 @@ final class FenceCheck {
     return new NotAppliedException(
         Reason.ALREADY_REFUSED,
         null,
-        "another call with the idempotency key has ended without a commit since this one began");
+        "since this call began, another call with the idempotency key was refused, or the key's record has expired or was deleted");
   }
 
   /** Returns the failure of a call whose start precedes the writes that the readers know. */
