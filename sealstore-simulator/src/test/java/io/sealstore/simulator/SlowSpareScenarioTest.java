@@ -77,7 +77,7 @@ class SlowSpareScenarioTest {
   @Test
   void reportsNoStallForProbeOfSlowIdleSpare() {
     replaceSlowReplica();
-    // The trims of the last checkpoints write the state too, behind a backlog of slow tasks.
+    // The log file that follows the last trim is listed in the state, after a backlog of tasks.
     cluster.runFor(Duration.ofSeconds(40));
     slowNode.setDiskTaskDuration(Duration.ofSeconds(12));
     int rewriteCount = 5;
