@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** When a primary with a standby serves after its layout servers have stopped (rule 19). */
 class ReturningPrimaryScenarioTest {
@@ -206,22 +207,34 @@ class ReturningPrimaryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "two-forced-promotions", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "two-forced-promotions", withExceptions = AssertionFailedError.class)
   void commitsNothingAtSuccessorThatWasPromotedByForceBeforeFormerPrimary() {
     MessageRule requests = handOverWithoutTakeover();
     first.getNodes().forEach(SimulatedNode::losePower);
+    second.getNodes().forEach(SimulatedNode::losePower);
+    second.runFor(Duration.ofSeconds(1));
     requests.dropMessages();
     var _ = pair.cutLink();
+    second.getNodes().forEach(SimulatedNode::start);
     pair.failOver(second);
     second.getNodes().forEach(SimulatedNode::losePower);
     first.getNodes().forEach(SimulatedNode::start);
-    pair.failOver(first);
+    first.runFor(TWO_LEASES);
+    first.pollUntil(
+        "the promotion",
+        () -> {
+          first
+              .fetchStatus()
+              .map(pair::planFailover)
+              .ifPresent(step -> pair.sendChange(first, step));
+          return first.getLayout().isPrimary();
+        });
 
     second.getNodes().forEach(SimulatedNode::start);
     CompletableFuture<?> sale = putSeat(connectClient(second));
     second.runFor(TWO_LEASES);
 
-    assertThat(sale.state()).isNotEqualTo(Future.State.SUCCESS);
+    assertThat(sale.state() == Future.State.SUCCESS).isFalse();
   }
 
   @Test

@@ -47,7 +47,7 @@ class InitCommandTest {
     Path removedFile = directory.resolve("credentials/gateway-2.pem");
     String removedText = Files.readString(removedFile);
     String config = "--config=" + clusterFile;
-    runCommand("credentials", "add-authority", config).assertSuccess();
+    runCommand("credentials", "add-authority", "--replace", config).assertSuccess();
 
     CommandResult renewal = runCommand("credentials", "renew", config);
 
