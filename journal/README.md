@@ -43,6 +43,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [What the client may conclude about a commit](decisions/client-outcomes.md)
 - [The log decides the outcome of a request](decisions/request-identity.md)
 - [The record that closes a key has an id of the gateway](decisions/ids-of-closures.md)
+- [A call with a lifetime key has a start position](decisions/start-of-a-call.md)
 
 ### Time and expiry
 
@@ -50,6 +51,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Log time in gateways and in the client](decisions/log-time-in-gateways.md)
 - [Expiry in the record store](decisions/expiry-in-the-store.md)
 - [Resetting log time after the clocks were ahead](decisions/reset-of-log-time.md)
+- [A window for the clock readings of a round](decisions/window-of-clock-readings.md)
 - [What expiring holds and idempotent payments cost](decisions/cost-of-expiry.md)
 - [Time and expiry](decisions/expiry.md): **superseded** by [Log time: replay decides expiry](decisions/log-time.md)
 
@@ -109,11 +111,13 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [The TypeScript client](decisions/typescript-client.md)
 - [Mutual TLS](decisions/tls.md)
 - [Table permissions, quotas and slow requests](decisions/access-and-quotas.md)
+- [The lease of grants](decisions/lease-of-grants.md)
 
 ### Feeds, backups and the standby
 
 - [Change feed](decisions/change-feed.md)
 - [Named feeds](decisions/named-feeds.md)
+- [The order in which holders of the log yield](decisions/order-of-holders.md)
 - [Thousands of HTTP feed subscribers](decisions/feed-subscribers.md)
 - [Backup and restore](decisions/backup.md)
 - [Continuous backup](decisions/continuous-backup.md)
@@ -121,6 +125,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Keeping a restore apart from clients and from the old log](decisions/restore-isolation.md)
 - [States that a restore or backup must declare](decisions/restore-and-backup-markers.md)
 - [A warm standby](decisions/standby.md)
+- [A primary that returns after a forced failover](decisions/returning-primary.md)
 
 ### Operations
 
@@ -128,6 +133,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Elastic gateways, and removing stripes](decisions/elastic-nodes.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [What the tools may call success](decisions/operator-tools.md)
+- [Late effects of commands](decisions/late-effects-of-commands.md)
 - [Recognizing the processes of a local cluster](decisions/local-processes.md)
 - [Name resolution, host names, permissions and read errors](decisions/ordinary-environments.md)
 
@@ -202,6 +208,7 @@ Most bugs of `time`, `requests` and `identity` ended when those mechanisms were 
 - [readers](bugs/readers)
 - [requests](bugs/requests)
 - [security](bugs/security)
+- [standby](bugs/standby)
 - [storage](bugs/storage)
 - [tests](bugs/tests)
 - [time](bugs/time)

@@ -52,3 +52,7 @@ Its disk tasks took a random time of up to 1.2 s, and an append waits for two, s
 The test was written when the window learned its base latency, and [the fixed target](../../decisions/one-latency-target.md) left it passing by chance.
 That case now uses tasks of exactly 600 ms, and a new one of 700 ms comes closer to the limit. The random case of 400 ms, the seed, the load and the assertion are unchanged.
 Disks with spare bandwidth whose appends sometimes take over 1.5 s still cause needless refusals (`slow-syncs-pass-for-saturation`).
+
+## Timeouts at six threads per core
+
+At a load average of 150 to 200 on 32 CPUs, four cases of `DeviceFaultTest` exceeded 300 s, and in `AccessTest.showsMonitorOnlyStatusAndMetrics` a layout server did not answer `status` within 2 s. The limits are unchanged.
