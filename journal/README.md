@@ -166,6 +166,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Timing every call and command](measurements/api-timing.md)
 - [The opening second and contention, in 0.1.0 and 0.2.0](measurements/contention-0.2.0.md)
 - [What the fixes of 0.3.0 cost](measurements/correctness-costs.md)
+- [What the fixes of 0.5.0 cost on one host](measurements/cost-of-fixes-0.5.0.md)
 - [Comparing with other stores](measurements/peers.md)
 - [PostgreSQL on separate machines](measurements/peers-on-separate-machines.md)
 
