@@ -20,6 +20,6 @@ No read checked that its partition was in memory either (`read-does-not-assert-r
 
 The check of whole buckets alone would not do: under a steady load most buckets never become whole. A whole digest for each partition would double the 8 bytes that an evicted one takes.
 
-**Tests.** `EvictionModelTest.rejectsLoadWithoutRecords`, `rejectsLoadOfOtherValue`, `rejectsLoadOfLaterVersion`, `rejectsScanThatLacksRecords` and `lacksDeletedKeysBelowDiscardedSnapshot`.
+**Tests.** `EvictionModelTest.rejectsLoadWithoutRecords`, `rejectsLoadOfOtherValue`, `rejectsLoadOfLaterVersion`, `rejectsScanThatLacksRecords` and `lacksDeletedKeysBelowDiscardedSnapshot`, and `StoreOwnerTest`.
 
 **Cost.** A lookup hashes each value once more. A lookup of wrong records passes its own check once in 2,048 times.

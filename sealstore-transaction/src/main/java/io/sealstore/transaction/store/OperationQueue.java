@@ -1,7 +1,6 @@
 package io.sealstore.transaction.store;
 
-import static io.sealstore.log.Invariants.createViolation;
-
+import io.sealstore.protocol.runtime.ThreadOwner;
 import io.sealstore.protocol.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class OperationQueue {
   private record Operation(int recordCount, Runnable task) {}
 
-  private final Thread owner = Thread.currentThread();
+  private final ThreadOwner owner = new ThreadOwner();
   private final Worker worker;
   private final int workerRecordCount;
   private final int maxBacklogRecordCount;
@@ -54,7 +53,7 @@ final class OperationQueue {
 
   /** Submits {@code task}, which reads or writes about {@code recordCount} records. */
   void submitOperation(int recordCount, Runnable task) {
-    checkOwner();
+    owner.checkThread();
     hasOperations = true;
     long backlog = addOperation(new Operation(1 + recordCount, task));
     if (backlog >= maxBacklogRecordCount) {
@@ -71,7 +70,7 @@ final class OperationQueue {
 
   /** Returns once all operations have run, after which none runs until the next submission. */
   void waitForOperations() {
-    checkOwner();
+    owner.checkThread();
     if (hasOperations) {
       executionLock.lock();
       try {
@@ -111,12 +110,6 @@ final class OperationQueue {
       callbacks.clear();
     } finally {
       executionLock.unlock();
-    }
-  }
-
-  private void checkOwner() {
-    if (!owner.equals(Thread.currentThread())) {
-      throw createViolation("thread=%s uses the store of thread=%s", Thread.currentThread(), owner);
     }
   }
 
