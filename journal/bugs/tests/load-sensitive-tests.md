@@ -56,3 +56,12 @@ Disks with spare bandwidth whose appends sometimes take over 1.5 s still cause n
 ## Timeouts at six threads per core
 
 At a load average of 150 to 200 on 32 CPUs, four cases of `DeviceFaultTest` exceeded 300 s, and in `AccessTest.showsMonitorOnlyStatusAndMetrics` a layout server did not answer `status` within 2 s. The limits are unchanged.
+
+## A clock that drifted
+
+Found by a developer (a model). All three cases of `DurableOutputTest` failed once, and one failed again: an fsync seemed to end 0.4 to 23 ms before the change that it followed.
+Flight Recorder times its events by the CPU's counter, at a frequency that it estimates. In six runs of a probe, its times fell behind the wall clock by 2.3 ms each second. With `-XX:-UseFastUnorderedTimeStamps` they stayed within 50 us, so the test now sets that.
+
+## A mutant that had become equivalent
+
+`stamp-ignores-periodic-round` survived, because a stamp's upper bound no longer comes from the periodic round. The mutant now also takes that bound from there, which is the fault that it stood for.

@@ -67,7 +67,9 @@ class DurableOutputTest {
         .environment()
         .put(
             "SEALSTORE_JAVA_OPTIONS",
-            "-XX:StartFlightRecording:settings=none,+jdk.FileForce#enabled=true,filename="
+            // By default, events are timed by the CPU's counter, which drifts from the wall clock.
+            "-XX:+UnlockExperimentalVMOptions -XX:-UseFastUnorderedTimeStamps "
+                + "-XX:StartFlightRecording:settings=none,+jdk.FileForce#enabled=true,filename="
                 + recordingFile);
     CommandResult.runProcess(command).assertSuccess();
     Map<Path, Instant> times = new HashMap<>();
