@@ -1,7 +1,5 @@
 package io.sealstore.protocol.runtime;
 
-import static io.sealstore.log.Invariants.createViolation;
-
 /** The thread that has created an object which it shares with a {@link Worker}. */
 public final class ThreadOwner {
   private final Thread owner = Thread.currentThread();
@@ -9,7 +7,8 @@ public final class ThreadOwner {
   /** Throws if another thread calls it. */
   public void checkThread() {
     if (!owner.equals(Thread.currentThread())) {
-      throw createViolation("thread=%s uses an object of thread=%s", Thread.currentThread(), owner);
+      throw new IllegalStateException(
+          "thread=" + Thread.currentThread() + " uses an object of thread=" + owner);
     }
   }
 }
