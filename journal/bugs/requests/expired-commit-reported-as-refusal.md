@@ -1,11 +1,16 @@
 # expired-commit-reported-as-refusal
 
-**Open. Found by** an independent tester (a model) of [the start of a call](../../decisions/start-of-a-call.md), on real processes.
+**Found by** an independent tester (a model) of [the start of a call](../../decisions/start-of-a-call.md), on real processes.
 
-**Symptom.** A call that outlasted its key's lifetime got `ALREADY_REFUSED`, although the only other call with that key had committed. Before, it committed a second time.
+**Symptom.** A call that outlasted its key's lifetime got `ALREADY_REFUSED`, although the only other call with that key had committed. So did a call during which the committed key was deleted.
 
-**Cause.** The check sees only that the key was written and is absent now. A commit whose record has expired or was deleted looks like a fence.
+**Cause.** The check saw only that the key was written and is absent now. A commit whose record has expired or was deleted looks like a fence.
 
-**Fix.** Only the message is corrected. Such a call should be "forgotten" if it began over one lifetime ago. Over HTTP, that needs the time of the first id.
+**Fix.** The conflict names the position of the key's last write. The call reads the key after that entry, where an expired commit still is, and before it, where a deleted one is.
+The key had that outcome during the call, so the call is its duplicate. Only if both reads find none was the write a fence. If the readers have discarded those snapshots, the call is "forgotten".
 
-**Test.** `RunningCallScenarioTest.reportsNoRefusalAfterCommitWhoseKeyHasExpired`, expected to fail.
+The first plan was to report every call as forgotten that began over one lifetime ago. It misses deletions, and over HTTP it needs the time of the first id.
+
+**Cost.** Two more reads in a call that a fence stops, and a validation if it is conditional. If that fence is older than the readers' snapshots, the call is forgotten instead of refused.
+
+**Tests.** In `RunningCallScenarioTest`: `returnsCommitWhoseKeyHasExpiredOrWasDeletedDuringCall` and `reportsCallAsForgottenOnceExpiredCommitIsUnknown`.

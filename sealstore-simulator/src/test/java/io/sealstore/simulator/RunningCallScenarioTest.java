@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call whose key has a lifetime is still running when another call with that key ends. */
@@ -82,20 +83,48 @@ class RunningCallScenarioTest {
     assertThat(countSales()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "expired-commit-reported-as-refusal: an expired record looks like a fence",
-      withExceptions = AssertionError.class)
-  void reportsNoRefusalAfterCommitWhoseKeyHasExpired() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsCommitWhoseKeyHasExpiredOrWasDeletedDuringCall(boolean isDeleted) {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     var slowStage = new CompletableFuture<Boolean>();
     var call = first.runTransaction(OPTIONS, tx -> slowStage.thenRun(() -> addSale(tx)));
     cluster.runFor(Duration.ofMillis(50));
-    var _ = awaitKind(sellInFunction(second, OPTIONS));
-    cluster.runFor(KEY.lifetime().plusSeconds(2));
+    var commit = cluster.waitForResult(sellInFunction(second, OPTIONS));
+    if (isDeleted) {
+      assertThat(
+              cluster.waitForResult(
+                  second.deleteIdempotencyKey(TransactionOptions.DEFAULT, KEY.name())))
+          .isTrue();
+    } else {
+      cluster.runFor(KEY.lifetime().plusSeconds(2));
+    }
 
     slowStage.complete(true);
+    var functionResult = cluster.waitForResult(call);
+    String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    var attemptResult =
+        cluster.waitForResult(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT)));
 
-    assertThat(String.valueOf(awaitFailure(call))).doesNotContain("ALREADY_REFUSED");
+    for (var result : List.of(functionResult, attemptResult)) {
+      assertThat(result.kind()).isEqualTo(Kind.DUPLICATE);
+      assertThat(result.position()).isEqualTo(commit.position());
+    }
+    assertThat(countSales()).isOne();
+  }
+
+  /** After 80 s, the readers have discarded the snapshot of the commit. */
+  @Test
+  void reportsCallAsForgottenOnceExpiredCommitIsUnknown() {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    assertThat(awaitKind(sellInFunction(second, OPTIONS))).isEqualTo(Kind.COMMITTED);
+    cluster.runFor(Duration.ofSeconds(80));
+    String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+
+    assertThat(awaitFailure(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT))))
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class, unknown -> assertThat(unknown.isForgotten()).isTrue());
+    assertThat(countSales()).isOne();
   }
 
   @Test
@@ -149,7 +178,8 @@ class RunningCallScenarioTest {
             sent.senderId().equals(firstClient.getId()) && sent.message() instanceof CommitRequest);
   }
 
-  private CompletableFuture<?> commitAttempt(String id, String firstId, Precondition read) {
+  private CompletableFuture<? extends TransactionResult<?>> commitAttempt(
+      String id, String firstId, Precondition read) {
     return SnapshotClient.of(first)
         .commitAttempt(
             OPTIONS.withIdempotencyKey(KEY.withoutRepeatTracking()),

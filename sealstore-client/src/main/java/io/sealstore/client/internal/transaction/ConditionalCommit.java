@@ -330,7 +330,7 @@ final class ConditionalCommit implements Commit.Listener {
       contender.abandonTurn();
       call.reportStoredFence();
     } else if (isAfterStart && (fixedId == null || isRetriedByCaller)) {
-      if (record.isOmitted()) {
+      if (record.isOmitted() || !record.isPresent()) {
         advanceStart(call);
       } else {
         endCall(call, FenceCheck.createRefusal());
@@ -352,7 +352,7 @@ final class ConditionalCommit implements Commit.Listener {
     }
   }
 
-  /** The conflict table outlasts the readers' old versions, and their restart. */
+  /** The conflict table has the position of the key's last write, and outlasts old versions. */
   private void advanceStart(KeyedCall<?> call) {
     var start = CompletableFuture.completedFuture(new Position(startPosition));
     requireNonNullElseGet(

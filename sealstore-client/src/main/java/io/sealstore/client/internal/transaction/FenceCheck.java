@@ -46,12 +46,12 @@ final class FenceCheck {
     this.start = start.thenApply(this::recordStart);
   }
 
-  /** Returns the failure of a call whose start a write of its unused key has followed. */
+  /** Returns the failure of a call whose start a fence of its key has followed. */
   static NotAppliedException createRefusal() {
     return new NotAppliedException(
         Reason.ALREADY_REFUSED,
         null,
-        "since this call began, another call with the idempotency key was refused, or the key's record has expired or was deleted");
+        "since this call began, another call with the idempotency key was refused");
   }
 
   /** Returns the failure of a call whose start precedes the writes that the readers know. */
@@ -140,7 +140,9 @@ final class FenceCheck {
         result.complete(new Position(checkedPosition));
       } else {
         result.completeExceptionally(
-            verdict == Verdict.CONFLICT ? createRefusal() : createHistoryFailure());
+            verdict == Verdict.CONFLICT
+                ? new KeyWrittenException(reply.outcome().position())
+                : createHistoryFailure());
       }
     }
   }

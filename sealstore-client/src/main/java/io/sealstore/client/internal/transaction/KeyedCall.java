@@ -197,12 +197,17 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   }
 
   private void readRecord(Consumer<ReadReply> onReply) {
+    readRecord(RecentPosition.NO_POSITION, onReply, result::completeExceptionally);
+  }
+
+  private void readRecord(
+      long snapshot, Consumer<ReadReply> onReply, Consumer<Throwable> onFailure) {
     var unused =
-        new RecordLookup(session, options, deadlineNanos, recordKey)
+        new RecordLookup(session, options, deadlineNanos, recordKey, snapshot)
             .startRequest()
             .handle((reply, failure) -> {
               if (failure != null) {
-                result.completeExceptionally(failure);
+                onFailure.accept(failure);
               } else {
                 onReply.accept(reply);
               }
@@ -267,6 +272,13 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
 
   /** Ends the call with {@code failure}. A refusal of the request closes the key first. */
   void failCall(RuntimeException failure, WriteBuffer writes) {
+    if (failure instanceof KeyWrittenException write) {
+      // An expired commit is the last write itself, and a deleted one directly precedes it.
+      Runnable onFence = () -> failCall(FenceCheck.createRefusal(), writes);
+      long offset = Position.getOffset(write.position);
+      lookUpPastOutcome(offset, () -> lookUpPastOutcome(offset - 1, onFence));
+      return;
+    }
     if (failure instanceof OutcomeUnknownException unknown && trackedCall != null) {
       trackedCall.history.addCommit(unknown.getTransactionId(), writes.getStoredResult());
       KeyId requestId = trackedCall.history.getKeyId();
@@ -283,6 +295,37 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     } else {
       refuseRequest(cause, null, () -> reportFailure(failure));
     }
+  }
+
+  /** Ends the call with the outcome that the key had after the entry at {@code offset}. */
+  private void lookUpPastOutcome(long offset, Runnable onUnused) {
+    readRecord(
+        Position.getSnapshotAt(offset),
+        reply -> {
+          VersionedValue record = reply.values().get(0);
+          if (IdempotencyRecord.isOutcome(record)) {
+            acceptOutcome(record, () -> completeRepeat(record, result::complete));
+          } else {
+            onUnused.run();
+          }
+        },
+        failure -> {
+          if (failure instanceof NotAppliedException refusal
+              && refusal.getReason() == Reason.SNAPSHOT_TOO_OLD) {
+            closeKey(null, this::reportUnknownWrite, this::reportFailure);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void reportUnknownWrite() {
+    String detail =
+        "another call with idempotencyKey="
+            + key.name()
+            + " has committed or was refused, and the readers no longer know which;"
+            + " read the request's records";
+    reportUnknownOutcome(formatKeyId(), detail, /* isForgotten= */ true);
   }
 
   /**
