@@ -87,6 +87,8 @@ class DataModellingTest {
             String lastSeats = String.join(",", seatsByOrder.get(orderIds.get(2)));
             System.out.println("orders=" + orders.size() + " isNewestFirst=" + orders.get(0).endsWith(lastSeats));
             buyInTwoSections(client);
+            System.out.println(raceWithNewHold(client, "recipes/section-D", false));
+            System.out.println(raceWithNewHold(client, "recipes/section-E", true));
           }
         }
 
@@ -113,6 +115,29 @@ class DataModellingTest {
           } catch (IllegalStateException e) {
             System.out.println("other seats are refused; orders=" + listRecentOrders(client, "bob", 10).size());
           }
+        }
+
+        /** Another call holds a further seat, and may buy, when the purchase has read its deadline and lists its keys. */
+        static PurchaseOutcome raceWithNewHold(SealstoreClient client, String section, boolean isSoldByOtherCall) {
+          List<String> seats = List.of("row-01/seat-01", "row-01/seat-02");
+          client.runTransaction(tx -> {
+            seats.forEach(seat -> tx.put(Key.of("seat", section, seat), encodeText("free")));
+            return holdSeats(tx, section, seats.subList(0, 1), "recipes-y", HOUR);
+          });
+          var hasRaced = new java.util.concurrent.atomic.AtomicBoolean();
+          List<String> racingSeats = new ArrayList<>(seats) {
+            @Override
+            public java.util.stream.Stream<String> stream() {
+              if (!hasRaced.getAndSet(true)) {
+                client.runTransaction(tx -> holdSeats(tx, section, seats, "recipes-y", HOUR));
+                if (isSoldByOtherCall) {
+                  purchaseSeats(client, EVENT, section, seats, "recipes-y", "eve");
+                }
+              }
+              return seats.stream();
+            }
+          };
+          return purchaseSeats(client, EVENT, section, racingSeats, "recipes-y", "eve");
         }
 
         METHODS
@@ -147,6 +172,8 @@ class DataModellingTest {
             "orders=3 isNewestFirst=true",
             "HOLD_EXPIRED SOLD sold:recipes-z false",
             "HOLD_EXPIRED SOLD sold:recipes-z false",
-            "other seats are refused; orders=2");
+            "other seats are refused; orders=2",
+            "SOLD",
+            "SOLD");
   }
 }
