@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.ReaderHealth;
 import io.sealstore.protocol.log.SequencerHealth;
 import io.sealstore.protocol.log.StorageHealth;
 import io.sealstore.protocol.log.StoredFile;
+import io.sealstore.protocol.log.TrimHold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -117,6 +118,9 @@ public final class NodeHealth {
   /** Reader: some checkpoint files that it needs, and that no storage node returns. */
   public List<StoredFile> missingFiles = List.of();
 
+  /** Reader: what it needs to finish its restore, or to catch up. */
+  public TrimHold trimHold = TrimHold.NONE;
+
   /** Gateway: whether its requests complete, and how fast. */
   public GatewayState gateway = GatewayState.INITIAL;
 
@@ -202,7 +206,8 @@ public final class NodeHealth {
             isMemoryFull,
             hasIncompleteRestore,
             readerBuckets,
-            missingFiles),
+            missingFiles,
+            trimHold),
         isDiskStalled(),
         wallClockMillis,
         gateway,

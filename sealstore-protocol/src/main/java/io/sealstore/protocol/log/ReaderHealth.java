@@ -17,6 +17,7 @@ import java.util.List;
  * @param hasIncompleteRestore whether the restore of a backup has begun and not finished
  * @param readerBuckets the buckets that it holds
  * @param missingFiles some checkpoint files that it needs, and that no storage node returns
+ * @param trimHold what it needs to finish its restore, or to catch up
  */
 public record ReaderHealth(
     long appliedOffset,
@@ -27,9 +28,10 @@ public record ReaderHealth(
     boolean isMemoryFull,
     boolean hasIncompleteRestore,
     BucketRange readerBuckets,
-    @Since(value = 5, isIgnorable = true) List<StoredFile> missingFiles) {
+    @Since(value = 5, isIgnorable = true) List<StoredFile> missingFiles,
+    @Since(value = 6, isIgnorable = true) TrimHold trimHold) {
   static final ReaderHealth UNKNOWN =
-      new ReaderHealth(0, 0, 0, 0, false, false, false, BucketRange.NONE, List.of());
+      new ReaderHealth(0, 0, 0, 0, false, false, false, BucketRange.NONE, List.of(), TrimHold.NONE);
 
   /** Returns whether it can carry its shard alone. One that still loads serves reads slowly. */
   public boolean isLoaded() {
@@ -46,6 +48,7 @@ public record ReaderHealth(
         isMemoryFull,
         hasIncompleteRestore,
         readerBuckets,
-        missingFiles);
+        missingFiles,
+        trimHold);
   }
 }

@@ -9,6 +9,7 @@ import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.SignedTerm;
+import io.sealstore.protocol.log.TrimHold;
 import io.sealstore.protocol.log.Witness;
 import java.util.Arrays;
 import java.util.List;
@@ -322,9 +323,14 @@ public sealed interface LayoutMessage extends Message {
    * Answers a reader's heartbeat: no backup needs the log below {@code offset}.
    *
    * @param standbyOffset that of the standby's lease, or 0 without one
+   * @param readerHold what the readers have reported in their recent heartbeats
    */
   @WireId(157)
-  record TrimLimit(String nodeId, long offset, @Since(5) long standbyOffset)
+  record TrimLimit(
+      String nodeId,
+      long offset,
+      @Since(5) long standbyOffset,
+      @Since(value = 6, isIgnorable = true) TrimHold readerHold)
       implements LayoutMessage {}
 
   /**

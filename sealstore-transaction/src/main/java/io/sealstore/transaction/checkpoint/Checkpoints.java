@@ -9,6 +9,7 @@ import io.sealstore.log.client.FileReader;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.TrimHold;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
@@ -65,6 +66,7 @@ public final class Checkpoints implements PartitionSource {
   private final FileLoader.Services loadServices;
   private final CheckpointScheduler scheduler;
   private final LogTrimmer trimmer;
+  private final RestoreProgress progress;
   private final CheckpointRequests requests;
   private final OnDemandTimer checkTimer;
   private final Metrics.Counter restoreCounter;
@@ -125,6 +127,7 @@ public final class Checkpoints implements PartitionSource {
             this::getState,
             this::getEvictor);
     this.trimmer = new LogTrimmer(context, settings, buckets, catalog, releases, diskPressure);
+    this.progress = new RestoreProgress(environment, health);
     this.requests = new CheckpointRequests(context);
     this.checkTimer = new OnDemandTimer(environment, this::runChecks);
     Metrics metrics = environment.getMetrics();
@@ -142,6 +145,7 @@ public final class Checkpoints implements PartitionSource {
         () -> {
           checkMemory();
           missingFiles.updateHealth();
+          updateTrimHold();
           runChecks();
         });
   }
@@ -180,6 +184,7 @@ public final class Checkpoints implements PartitionSource {
     state = null;
     health.checkpointBytes = 0;
     health.slowdownPercent = 0;
+    health.trimHold = TrimHold.NONE;
   }
 
   @Override
@@ -274,6 +279,15 @@ public final class Checkpoints implements PartitionSource {
     }
   }
 
+  private void updateTrimHold() {
+    if (plan != null) {
+      progress.updateHold(
+          isReplaying ? tailer.getNextOffset() : plan.tables().getStartOffset() + 1,
+          layerFetcher.getStepCount(),
+          /* isLoading= */ fileLoader != null);
+    }
+  }
+
   /** Keeps the block indexes that a restore or a lookup of an evicted partition may need. */
   private void dropIndexes() {
     if (fileLoader == null) {
@@ -333,6 +347,8 @@ public final class Checkpoints implements PartitionSource {
     PartialStore store = listener.startLoading();
     getEvictor().followRestore(store, currentPlan.getFirstServedOffset());
     fileLoader = new FileLoader(loadServices, currentPlan, getState(), store, loadListener);
+    progress.startRestore(catalog.getAnchorOffset());
+    updateTrimHold();
     fileLoader.startLoading();
   }
 

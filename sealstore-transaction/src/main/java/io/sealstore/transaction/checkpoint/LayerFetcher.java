@@ -58,6 +58,7 @@ final class LayerFetcher {
   private final Map<CheckpointFile, List<Fetch>> waitersByIndexFile = new HashMap<>();
   private final Set<Fetch> waitingLookups = new LinkedHashSet<>();
   private final Set<Fetch> runningLookups = new LinkedHashSet<>();
+  private long stepCount;
 
   LayerFetcher(
       Environment environment,
@@ -145,6 +146,11 @@ final class LayerFetcher {
             onMissing);
     fetch.readIndexes();
     return fetch;
+  }
+
+  /** Returns the number of steps that all fetches have finished. */
+  long getStepCount() {
+    return stepCount;
   }
 
   /** Forgets the indexes of all other files. A running fetch keeps those that it uses. */
@@ -315,6 +321,7 @@ final class LayerFetcher {
 
     private void finishStep(boolean isLast) {
       isInStep = false;
+      stepCount++;
       if (isEnded) {
         return;
       }

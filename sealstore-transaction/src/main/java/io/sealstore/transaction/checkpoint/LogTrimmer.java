@@ -8,6 +8,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.TrimHold;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
@@ -23,8 +24,10 @@ import java.util.Queue;
  *
  * <ol>
  *   <li>Named feeds and the standby's uncopied commits hold the log within half of the capacity.
- *   <li>The delay for loading readers, and the leases of backups and of the standby, hold the log
- *       and the files until {@link #MIN_HEADROOM_SHARE} is left.
+ *   <li>The delay, and the leases of backups and of the standby, hold the log and the files until
+ *       {@link #MIN_HEADROOM_SHARE} is left.
+ *   <li>Readers that load or catch up hold what they need until {@link #MIN_READER_HEADROOM_SHARE}
+ *       is left.
  *   <li>The rest of the first yields when a stripe is full.
  *   <li>A former primary never yields.
  * </ol>
@@ -39,6 +42,9 @@ final class LogTrimmer {
 
   /** With less of the disks' capacity left, neither the delay nor a lease holds a trim. */
   private static final double MIN_HEADROOM_SHARE = 0.25;
+
+  /** The disks report late, and a reader's hold has to end before they refuse a commit. */
+  private static final double MIN_READER_HEADROOM_SHARE = 1.0 / 16;
 
   private static final byte[] NO_ANCHOR = {};
 
@@ -60,6 +66,9 @@ final class LogTrimmer {
 
   /** The last request whose checkpoint is complete. */
   private long erasedOffset;
+
+  /** The anchor of that checkpoint. */
+  private long erasedAnchorOffset;
 
   private Trim sentTrim = new Trim(Layout.FIRST_OFFSET, 0, NO_ANCHOR);
   private long deletionOffset;
@@ -84,7 +93,7 @@ final class LogTrimmer {
     this.leases = new TrimLimits(context);
   }
 
-  /** The log through an operator's request is trimmed without delay. */
+  /** The log through an operator's request is trimmed without delay, and held for no reader. */
   void handleRequest(long offset) {
     requestOffset = Math.max(requestOffset, offset);
   }
@@ -121,6 +130,7 @@ final class LogTrimmer {
     }
     if (requestOffset > 0 && safeOffset > requestOffset && requestOffset > erasedOffset) {
       erasedOffset = requestOffset;
+      erasedAnchorOffset = anchorOffset;
       dueOffset = Math.max(dueOffset, requestOffset + 1);
       dueDeletionOffset = anchorOffset;
     }
@@ -158,15 +168,26 @@ final class LogTrimmer {
   }
 
   private void raiseOffsets(long safeOffset, long anchorOffset) {
-    boolean isShortOfSpace =
-        diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE);
+    boolean isShortOfSpace = hasHeadroomBelow(MIN_HEADROOM_SHARE);
     long logLimit = isShortOfSpace ? safeOffset : leases.limitTrimOffset(dueOffset);
     long fileLimit =
         isShortOfSpace
             ? anchorOffset
             : Math.min(dueDeletionOffset, leases.limitTrimOffset(dueDeletionOffset));
+    if (!hasHeadroomBelow(MIN_READER_HEADROOM_SHARE)) {
+      TrimHold readerHold = leases.computeReaderHold();
+      logLimit =
+          Math.max(readerHold.limitTrimOffset(logLimit), Math.min(logLimit, erasedOffset + 1));
+      fileLimit =
+          Math.max(
+              readerHold.limitDeletionOffset(fileLimit), Math.min(fileLimit, erasedAnchorOffset));
+    }
     trimOffset = Math.max(trimOffset, Math.min(logLimit, hold.offset()));
     deletionOffset = Math.max(deletionOffset, fileLimit);
+  }
+
+  private boolean hasHeadroomBelow(double share) {
+    return diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(share);
   }
 
   private Witness issueWitness(long offset) {

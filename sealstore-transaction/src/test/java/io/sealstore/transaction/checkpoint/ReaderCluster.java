@@ -6,6 +6,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.TrimHold;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
@@ -67,7 +68,9 @@ final class ReaderCluster implements AutoCloseable {
                 .forEach(nodeId ->
                     operator
                         .getPeer(nodeId)
-                        .send(new TrimLimit("layout", Long.MAX_VALUE, /* standbyOffset= */ 0))));
+                        .send(
+                            new TrimLimit(
+                                "layout", Long.MAX_VALUE, /* standbyOffset= */ 0, TrimHold.NONE))));
   }
 
   static String getReaderId(int shard, int replica) {

@@ -9,27 +9,32 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.TrimHold;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.message.LayoutMessage.TrimLimit;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the readers which offsets backups still need. A lease outlives its connection, for a
- * backup's restart. It does not outlive this incarnation, so a restarted node is silent until the
- * leases that it may have forgotten have expired.
+ * Tells the readers which offsets backups and other readers still need. A lease outlives its
+ * connection, for a backup's restart. It does not outlive this incarnation, so a restarted node is
+ * silent until the leases that it may have forgotten have expired.
  */
 public final class TrimLeases {
   private record Lease(long offset, long endNanos, int highestVersion) {}
 
+  private record ReaderHold(TrimHold hold, long endNanos) {}
+
   private final Environment environment;
   private final ClusterView cluster;
   private final Map<Long, Lease> leasesById = new LinkedHashMap<>();
+  private final Map<String, ReaderHold> holdsByReaderId = new LinkedHashMap<>();
   private boolean knowsAllLeases;
 
   public TrimLeases(NodeContext context, ClusterView cluster) {
@@ -78,15 +83,36 @@ public final class TrimLeases {
 
   private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
     Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
-    if (knowsAllLeases && node != null && node.hasRole(Role.READER)) {
+    if (node == null || !node.hasRole(Role.READER)) {
+      return;
+    }
+    TrimHold readerHold = updateReaderHolds(node.id(), heartbeat.health().reader().trimHold());
+    if (knowsAllLeases) {
       removeExpiredLeases();
       long offset =
           leasesById.values().stream().mapToLong(Lease::offset).min().orElse(Long.MAX_VALUE);
       Lease standby = findStandbyLease();
       sender.send(
           new TrimLimit(
-              environment.getSelf().nodeId(), offset, standby == null ? 0 : standby.offset()));
+              environment.getSelf().nodeId(),
+              offset,
+              standby == null ? 0 : standby.offset(),
+              readerHold));
     }
+  }
+
+  /** Returns the hold of all readers. */
+  private TrimHold updateReaderHolds(String readerId, TrimHold hold) {
+    long nowNanos = environment.getNanoTime();
+    if (hold.equals(TrimHold.NONE)) {
+      holdsByReaderId.remove(readerId);
+    } else {
+      holdsByReaderId.put(readerId, new ReaderHold(hold, nowNanos + Timing.LOSS_TIMEOUT_NANOS));
+    }
+    holdsByReaderId.values().removeIf(each -> nowNanos - each.endNanos() >= 0);
+    return holdsByReaderId.values().stream()
+        .map(ReaderHold::hold)
+        .reduce(TrimHold.NONE, TrimHold::mergeHold);
   }
 
   private void renewLease(TrimLease request) {
