@@ -19,9 +19,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the files of one restore from the storage nodes. Replay waits only for the tables.
- * Meanwhile and during the replay, scans load all records, and lookups load the partitions that
- * reads wait for.
+ * Loads the files of one restore from the storage nodes. Replay waits only for the tables. During
+ * the replay, scans load all records, and lookups load the partitions that reads wait for.
  *
  * <p>Scans and replay share the event loop, the store and the links. Until replay has caught up,
  * the scans get one byte for each byte of the log, so its duration does not grow with the records.
@@ -139,8 +138,8 @@ final class FileLoader {
 
   /** Starts the next scans, if earlier ones have ended. */
   void continueScans() {
-    while (scansByBuckets.size() < MAX_SCAN_COUNT && !waitingScans.isEmpty()) {
-      if (hasTables && listener.isCatchingUp()) {
+    while (hasTables && scansByBuckets.size() < MAX_SCAN_COUNT && !waitingScans.isEmpty()) {
+      if (listener.isCatchingUp()) {
         if (state.replayer().getLogBytes() < nextScanLogBytes) {
           return;
         }
@@ -189,8 +188,7 @@ final class FileLoader {
 
   /** A scan waits for the store, so that the event loop, which replays, does not have to. */
   private void loadRecords(RecordBuffer records, Runnable onConsumed) {
-    records.emitRecords(store::loadRecord);
-    state.store().submitQuery(/* recordCount= */ 0, () -> records, _ -> onConsumed.run());
+    store.loadRecords(records::emitRecords, onConsumed);
   }
 
   private void finishScan(BucketRange buckets) {

@@ -33,10 +33,14 @@ public final class RecordBuffer implements MutationSink {
     return dataBytes + RecordSlice.KEY * recordCount;
   }
 
+  /**
+   * Adjacent records of one partition get one {@code prefixOffset}, which spares the store work.
+   */
   public void emitRecords(MutationSink sink) {
     var record = new RecordSlice();
+    int prefixOffset = RecordSlice.KEY;
     for (int offset = 0; offset < records.size; offset += record.getSizeBytes()) {
-      record.wrapRecord(records.bytes, offset).emitRecord(sink);
+      prefixOffset = record.wrapRecord(records.bytes, offset).emitRecord(sink, prefixOffset);
     }
   }
 }

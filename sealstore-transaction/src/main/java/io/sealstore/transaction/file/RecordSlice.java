@@ -88,19 +88,34 @@ final class RecordSlice {
     output.addBytes(bytes, offset, getSizeBytes());
   }
 
-  /** Passes the record to {@code sink}, with its version as the position. */
-  void emitRecord(MutationSink sink) {
-    int prefixSize = Key.readPrefixSize(bytes, offset + KEY);
+  /**
+   * Passes the record to {@code sink}, with its version as the position, and returns the offset of
+   * the prefix that it passed. That is {@code earlierPrefixOffset} if the prefix there is equal.
+   */
+  int emitRecord(MutationSink sink, int earlierPrefixOffset) {
+    int keyOffset = offset + KEY;
+    int prefixSize = Key.readPrefixSize(bytes, keyOffset);
+    // A prefix starts with its size.
+    boolean isEqual =
+        Arrays.equals(
+            bytes,
+            earlierPrefixOffset,
+            earlierPrefixOffset + prefixSize,
+            bytes,
+            keyOffset,
+            keyOffset + prefixSize);
+    int prefixOffset = isEqual ? earlierPrefixOffset : keyOffset;
     int valueOffset = offset + KEY + getKeySize();
     sink.applyMutation(
         Bytes.getLong(bytes, offset),
         bytes,
-        offset + KEY,
-        offset + KEY + prefixSize,
+        prefixOffset,
+        keyOffset + prefixSize,
         getKeySize() - prefixSize,
         valueOffset,
         StoredValues.getValueSize(getSizeField()),
         StoredValues.readExpiryMillis(bytes, valueOffset, getSizeField()));
+    return prefixOffset;
   }
 
   private int getSizeField() {

@@ -67,6 +67,24 @@ final class OrderedIndex {
     return parent;
   }
 
+  /**
+   * Returns the leaf with the highest key, or {@code NULL} for an empty tree. Until the tree is
+   * next traversed or changed otherwise, live records may be appended to it.
+   */
+  static long openLastLeaf(long node) {
+    if (node == NULL) {
+      return NULL;
+    }
+    setDeletePosition(node, NOT_DELETED);
+    return getHeight(node) == 0 ? node : openLastLeaf(getChild(node, getCount(node) - 1));
+  }
+
+  /** Returns whether {@code key} is above all keys of the tree, and fits into {@code lastLeaf}. */
+  static boolean canAppend(long lastLeaf, KeySlice key) {
+    int count = getCount(lastLeaf);
+    return count < getCapacity(lastLeaf) && key.compareSortKey(getRecord(lastLeaf, count - 1)) > 0;
+  }
+
   /** Replaces {@code oldRecord}, which has {@code key} and must still be readable. */
   static void replaceRecord(long node, KeySlice key, long oldRecord, long record) {
     int index = findEntry(node, key, oldRecord);

@@ -5,6 +5,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.transaction.format.MutationSink;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
@@ -27,6 +28,12 @@ public final class PartialStore implements MutationSink, AutoCloseable {
   /** The partitions that became resident before their buckets. */
   private final LongHashSet residentHashes = new LongHashSet();
 
+  /** The same, as of the operation that the store runs. */
+  private final LongHashSet skippedHashes = new LongHashSet();
+
+  private final WriteBatcher scanBatcher;
+  private final int workerRecordCount;
+
   /** What the mutations of each offset have added to the digest. The store's worker writes it. */
   private final Long2LongHashMap digestChanges = new Long2LongHashMap(/* missingValue= */ 0);
 
@@ -41,7 +48,8 @@ public final class PartialStore implements MutationSink, AutoCloseable {
       RecordStore store, MutationSink target, StoreSettings settings, BucketRange buckets) {
     this.target = target;
     this.store = store;
-
+    this.scanBatcher = store.getBatcher().createDirectBatcher();
+    this.workerRecordCount = settings.workerRecordCount();
     this.deferredWrites = new DeferredWrites(settings);
     missingBuckets.set(buckets.from(), buckets.to());
     store.setDigestListener(this::recordDigestChange);
@@ -136,9 +144,26 @@ public final class PartialStore implements MutationSink, AutoCloseable {
     }
   }
 
+  /**
+   * As {@link #loadRecord} for all that {@code records} emits, which happens on the store's worker.
+   * Their buckets must not be loaded. The caller bounds these calls by {@code onLoaded}, so they
+   * hardly count toward the backlog for which replay waits.
+   */
+  public void loadRecords(Consumer<MutationSink> records, Runnable onLoaded) {
+    store.submitQuery(
+        workerRecordCount,
+        () -> {
+          records.accept(new ScanSink());
+          scanBatcher.submitWrites();
+          return onLoaded;
+        },
+        Runnable::run);
+  }
+
   /** Declares that all records of a partition have been loaded. */
   public void finishPartition(long partitionHash) {
     residentHashes.add(partitionHash);
+    store.submitTask(() -> skippedHashes.add(partitionHash));
     deferredWrites.removeWrites(
         BucketRange.getBucket(partitionHash), hash -> hash == partitionHash, this::applyWrite);
   }
@@ -202,6 +227,41 @@ public final class PartialStore implements MutationSink, AutoCloseable {
       digestChanges.remove(offset);
     } else {
       digestChanges.put(offset, change);
+    }
+  }
+
+  /** Serves one operation, during which no array changes. */
+  private final class ScanSink implements MutationSink {
+    private final KeySlice partition = new KeySlice();
+    private boolean isSkipped;
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // The same offset of the same array is the same prefix.
+    public void applyMutation(
+        long version,
+        byte[] bytes,
+        int prefixOffset,
+        int sortKeyOffset,
+        int sortKeySize,
+        int valueOffset,
+        int valueSize,
+        long expiryMillis) {
+      if (partition.prefixOffset != prefixOffset || partition.bytes != bytes) {
+        partition.wrapPrefix(bytes, prefixOffset);
+        isSkipped = skippedHashes.contains(partition.partitionHash);
+      }
+      if (!isSkipped) {
+        scanBatcher.addWrite(
+            WriteBatch.Kind.RESTORE,
+            bytes,
+            prefixOffset,
+            sortKeyOffset,
+            sortKeySize,
+            valueOffset,
+            valueSize,
+            expiryMillis,
+            version);
+      }
     }
   }
 }

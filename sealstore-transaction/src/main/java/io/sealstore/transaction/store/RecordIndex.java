@@ -110,6 +110,11 @@ final class RecordIndex {
     addresses.prefetchSlots();
   }
 
+  /** As {@link #prefetchRecords}, for keys that are probably absent. */
+  void prefetchSlots(LongList locators) {
+    hashIndex.prefetchHomeSlots(locators, addresses);
+  }
+
   /** Returns the record or tombstone of {@code key}, or {@code NULL}. */
   long findRecord(KeySlice key) {
     long slot = findRecordSlot(key);
@@ -222,6 +227,13 @@ final class RecordIndex {
       tableBuckets.addKey(key);
       Records.writeKey(record, key, header);
     }
+    hashIndex.insertBlock(getLocator(key), record);
+  }
+
+  /** As {@link #insertRecord}, if {@link OrderedIndex#canAppend} holds for {@code lastLeaf}. */
+  void appendRecord(KeySlice key, long record, long lastLeaf) {
+    Records.writeKey(record, key, Records.getPartitionHeader(TreeNodes.getRecord(lastLeaf, 0)));
+    TreeNodes.appendRecord(lastLeaf, record);
     hashIndex.insertBlock(getLocator(key), record);
   }
 

@@ -85,7 +85,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     expiries = new ExpiryQueue(indexAllocator, index);
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
     operations = new OperationQueue(worker, settings);
-    batcher = new WriteBatcher(operations, writer);
+    batcher = new WriteBatcher(operations::submitOperation, writer);
     maxDeletedKeyBytes =
         Math.min(settings.maxUndoBytes(), Runtime.getRuntime().maxMemory() / HEAP_PER_DELETED_KEYS);
   }
@@ -153,9 +153,6 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       int valueSize,
       long version,
       long expiryMillis) {
-    if (version <= 0) {
-      throw new IllegalArgumentException("version=" + version + " is not positive");
-    }
     checkOpen();
     batcher.addWrite(
         Kind.RESTORE,

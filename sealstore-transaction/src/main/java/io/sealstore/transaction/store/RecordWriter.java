@@ -60,6 +60,10 @@ final class RecordWriter {
 
   void applyWrites(WriteBatch batch) {
     hashKeys(batch);
+    if (batch.isRestore()) {
+      restoreRecords(batch);
+      return;
+    }
     index.prefetchRecords(locators);
     var write = new Write();
     for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
@@ -74,6 +78,44 @@ final class RecordWriter {
         digestListener.accept(write.position, totals.getDigest() - previousDigest);
       }
     }
+  }
+
+  /** Files are in key order, so most records with a sort key follow the last one of their tree. */
+  private void restoreRecords(WriteBatch batch) {
+    index.prefetchSlots(locators);
+    var write = new Write();
+    long lastLeaf = NULL;
+    for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
+      batch.readWrite(writeIndex, write);
+      write.key.partitionHash = partitionHashes[writeIndex];
+      write.key.indexHash = indexHashes[writeIndex];
+      if (!write.key.hasSortKey() || !batch.continuesPartition(writeIndex)) {
+        lastLeaf = NULL;
+      } else if (lastLeaf == NULL) {
+        lastLeaf = OrderedIndex.openLastLeaf(index.findRoot(write.key));
+      }
+      if (lastLeaf != NULL && OrderedIndex.canAppend(lastLeaf, write.key)) {
+        appendRecord(write, lastLeaf);
+      } else {
+        lastLeaf = NULL;
+        applyWrite(write, index.findRecord(write.key));
+      }
+    }
+  }
+
+  private void appendRecord(Write write, long lastLeaf) {
+    int keySize = Records.computeKeySize(write.key);
+    boolean hasExpiryField = write.expiryMillis != NO_EXPIRY;
+    long record = allocator.allocateBlock(computeSizeBytes(write, keySize, hasExpiryField));
+    Records.writeHeader(
+        record,
+        write.position,
+        Records.NO_UNDO,
+        /* isTombstone= */ false,
+        keySize,
+        write.valueSize);
+    index.appendRecord(write.key, record, lastLeaf);
+    writeValue(write, record, keySize, hasExpiryField);
   }
 
   private void hashKeys(WriteBatch batch) {
@@ -169,8 +211,7 @@ final class RecordWriter {
     // A seat that is held and released would otherwise move to another block each time.
     boolean hasExpiryField =
         write.expiryMillis != NO_EXPIRY || (oldRecord != NULL && Records.hasExpiryField(oldRecord));
-    int sizeBytes =
-        Records.HEADER_BYTES + keySize + write.valueSize + (hasExpiryField ? Long.BYTES : 0);
+    int sizeBytes = computeSizeBytes(write, keySize, hasExpiryField);
     int undoReference = Records.NO_UNDO;
     boolean isInPlace = false;
     if (oldRecord != NULL) {
@@ -206,6 +247,16 @@ final class RecordWriter {
         index.replaceRecord(key, record);
       }
     }
+    writeValue(write, record, keySize, hasExpiryField);
+  }
+
+  private static int computeSizeBytes(Write write, int keySize, boolean hasExpiryField) {
+    return Records.HEADER_BYTES + keySize + write.valueSize + (hasExpiryField ? Long.BYTES : 0);
+  }
+
+  /** Completes {@code record}, which has its header and key, and counts it. */
+  private void writeValue(Write write, long record, int keySize, boolean hasExpiryField) {
+    KeySlice key = write.key;
     NativeMemory.copyFromArray(
         key.bytes, write.valueOffset, Records.getKeyAddress(record) + keySize, write.valueSize);
     if (hasExpiryField) {

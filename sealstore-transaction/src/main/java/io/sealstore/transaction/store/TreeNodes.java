@@ -114,6 +114,13 @@ final class TreeNodes {
     setCount(node, count + 1);
   }
 
+  /** {@code leaf} must have a free entry. */
+  static void appendRecord(long leaf, long record) {
+    int count = getCount(leaf);
+    setRecord(leaf, count, record);
+    setCount(leaf, count + 1);
+  }
+
   static void removeEntry(long node, int index) {
     int count = getCount(node);
     long next = getEntry(node, index + 1);

@@ -60,9 +60,23 @@ final class WriteBatch {
   private final byte[][] sources = new byte[CAPACITY][];
   private int sourceCount;
   private int writeCount;
+  private int restoreCount;
 
   int getWriteCount() {
     return writeCount;
+  }
+
+  /** Returns whether every write is a {@link Kind#RESTORE}. */
+  boolean isRestore() {
+    return restoreCount == writeCount;
+  }
+
+  /** Returns whether a write shares the bytes of its prefix with the previous one. */
+  boolean continuesPartition(int writeIndex) {
+    int firstInt = writeIndex * INT_WIDTH;
+    return writeIndex > 0
+        && intFields[firstInt + PREFIX_OFFSET] == intFields[firstInt - INT_WIDTH + PREFIX_OFFSET]
+        && intFields[firstInt + SOURCE_INDEX] == intFields[firstInt - INT_WIDTH + SOURCE_INDEX];
   }
 
   /** The batch must not be full. */
@@ -92,6 +106,7 @@ final class WriteBatch {
     intFields[firstInt + VALUE_OFFSET] = valueOffset;
     intFields[firstInt + VALUE_SIZE] = valueSize;
     writeCount++;
+    restoreCount += kind == Kind.RESTORE ? 1 : 0;
   }
 
   /** Sets {@code write}, except for the hashes of its key. */
@@ -127,5 +142,6 @@ final class WriteBatch {
     Arrays.fill(sources, 0, sourceCount, KeySlice.NO_BYTES);
     sourceCount = 0;
     writeCount = 0;
+    restoreCount = 0;
   }
 }

@@ -7,12 +7,18 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** Validates writes on the owner's thread, and submits them in batches. */
+/** Validates writes, and submits them in batches. */
 final class WriteBatcher {
   /** This many bytes of values count as a further record, which bounds the memory of a backlog. */
   private static final int VALUE_BYTES_PER_RECORD = 1024;
 
-  private final OperationQueue operations;
+  /** See {@link OperationQueue#submitOperation}. */
+  @FunctionalInterface
+  interface Submitter {
+    void submitOperation(int recordCount, Runnable task);
+  }
+
+  private final Submitter operations;
   private final RecordWriter writer;
 
   /** A stack, so that a small backlog reuses batches that are in the CPU cache. */
@@ -21,9 +27,14 @@ final class WriteBatcher {
   private WriteBatch batch = new WriteBatch();
   private int batchValueBytes;
 
-  WriteBatcher(OperationQueue operations, RecordWriter writer) {
+  WriteBatcher(Submitter operations, RecordWriter writer) {
     this.operations = operations;
     this.writer = writer;
+  }
+
+  /** Returns a batcher for use within an operation, which applies each batch at once. */
+  WriteBatcher createDirectBatcher() {
+    return new WriteBatcher((_, task) -> task.run(), writer);
   }
 
   void addWrite(
@@ -36,6 +47,9 @@ final class WriteBatcher {
       int valueSize,
       long expiryMillis,
       long position) {
+    if (kind == Kind.RESTORE && position <= 0) {
+      throw new IllegalArgumentException("version=" + position + " is not positive");
+    }
     checkSlice("sortKeySize", source, sortKeyOffset, sortKeySize, Limits.MAX_SORT_KEY_BYTES);
     checkSlice("valueSize", source, valueOffset, valueSize, Limits.MAX_VALUE_BYTES);
     int prefixSize = Key.readPrefixSize(source, prefixOffset);

@@ -231,7 +231,7 @@ class CheckpointTest {
     cluster.startReaders(1, 2);
     appendUntilTrimmed();
     cluster.startReader(SECOND_REPLICA);
-    cluster.network.runUntil(() -> getMetric(SECOND_REPLICA, "reader_records") > 0);
+    cluster.network.runUntil(() -> getMetric(SECOND_REPLICA, "restore_starts_total") > 0);
     cluster.network.setIsolated(SECOND_REPLICA, true);
     assertThat(getMetric(SECOND_REPLICA, "reader_applied_offset")).isZero();
 
@@ -240,6 +240,22 @@ class CheckpointTest {
 
     cluster.assertReadersEqualReference();
     assertThat(getMetric(SECOND_REPLICA, "restore_starts_total")).isEqualTo(2);
+  }
+
+  @Test
+  void restartsPartlyLoadedRestoreThatTrimOvertakes() {
+    cluster.startReaders(1, 2);
+    appendUntilTrimmed();
+    cluster.startReader(SECOND_REPLICA);
+    cluster.network.runUntil(() -> getMetric(SECOND_REPLICA, "reader_records") > 0);
+    cluster.network.setIsolated(SECOND_REPLICA, true);
+    assertThat(getMetric(SECOND_REPLICA, "reader_loading")).isOne();
+
+    appendUntilTrimmed();
+    cluster.network.setIsolated(SECOND_REPLICA, false);
+
+    cluster.assertReadersEqualReference();
+    assertThat(getMetric(SECOND_REPLICA, "restore_starts_total")).isGreaterThan(1);
   }
 
   @Test

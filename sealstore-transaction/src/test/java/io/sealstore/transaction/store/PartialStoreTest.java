@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.Validity;
+import io.sealstore.transaction.file.RecordBuffer;
 import io.sealstore.transaction.format.MutationSink;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -92,6 +93,54 @@ class PartialStoreTest {
     }
   }
 
+  /** The runs overlap, repeat keys and follow tombstones, so only some records may be appended. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restoresRunsOfSortKeysInAnyOrder(long seed) {
+    random = new SplittableRandom(seed);
+    List<Key> partitions = List.of(createKey(1, ""), createKey(2, ""));
+    try (var store = new RecordStore(StoreSettings.ofTinySizes(4 << 20))) {
+      for (int offset = 1; offset < 30; offset++) {
+        long position = Position.pack(offset, 0);
+        long snapshot = Position.getSnapshotAt(offset);
+        boolean isDelete = random.nextInt(3) == 0;
+        var records = new RecordBuffer();
+        for (int runCount = 0; runCount < 3; runCount++) {
+          Key partition = partitions.get(random.nextInt(partitions.size()));
+          int first = random.nextInt(4 * offset);
+          int end = first + random.nextInt(40);
+          for (int number = first; number < end; number++) {
+            Key key = partition.withSortKey(number == 0 ? new byte[0] : new byte[] {(byte) number});
+            byte[] value = isDelete ? null : new byte[number % 20];
+            reference.applyMutation(position, key, value);
+            (isDelete ? store : records).applyMutation(position, key, value);
+          }
+        }
+        records.emitRecords(store.getRestoreSink());
+
+        assertThat(store.getDigest()).isEqualTo(reference.getDigest());
+        for (Key partition : partitions) {
+          assertThat(listVersions(store, partition, snapshot))
+              .isEqualTo(listVersions(reference, partition, snapshot));
+        }
+      }
+    }
+  }
+
+  /** Returns each row's sort key, and its version in a scan and in a point read. */
+  private static List<String> listVersions(RecordStore store, Key partition, long snapshot) {
+    return store
+        .scanPartition(partition, SortKeyRange.ALL, false, snapshot, 999, 1 << 20)
+        .rows()
+        .stream()
+        .map(row ->
+            Arrays.toString(row.sortKey())
+                + row.version()
+                + " "
+                + store.getValue(partition.withSortKey(row.sortKey()), snapshot).version())
+        .toList();
+  }
+
   private void applyEntry(int offset, List<MutationSink> sinks) {
     long firstPosition = Position.pack(offset, 0);
     if (random.nextInt(40) == 0) {
@@ -153,12 +202,17 @@ class PartialStoreTest {
         .isFalse();
   }
 
+  /** Loads as a lookup or as a scan does. */
   private void loadRecords(PartialStore partial, Predicate<Key> filter) {
+    var scanned = new RecordBuffer();
+    boolean isScan = random.nextBoolean();
+    MutationSink sink = isScan ? scanned : partial::loadRecord;
     for (SavedRecord record : savedRecords) {
       Key key = record.key();
       int keySize = key.getEncoded().length;
-      if (filter.test(key)) {
-        partial.loadRecord(
+      boolean isLoaded = partial.isBucketLoaded(BucketRange.getBucket(key.getPartitionHash()));
+      if (filter.test(key) && !(isScan && isLoaded)) {
+        sink.applyMutation(
             record.version(),
             record.bytes(),
             0,
@@ -169,6 +223,7 @@ class PartialStoreTest {
             record.expiryMillis());
       }
     }
+    partial.loadRecords(scanned::emitRecords, () -> {});
   }
 
   private void comparePartitions(RecordStore store, PartialStore partial, int lastOffset) {
