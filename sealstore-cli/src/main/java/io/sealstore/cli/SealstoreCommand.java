@@ -37,7 +37,7 @@ public final class SealstoreCommand implements IVersionProvider {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   /** The command may have had its effect, or may still. */
-  private static final int UNKNOWN_OUTCOME_EXIT_CODE = 3;
+  static final int UNKNOWN_OUTCOME_EXIT_CODE = 3;
 
   /** The command has had its effect. */
   private static final int LOST_OUTPUT_EXIT_CODE = 4;

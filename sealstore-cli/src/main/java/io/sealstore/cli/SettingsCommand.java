@@ -27,7 +27,7 @@ abstract class SettingsCommand implements Callable<Integer> {
                   + nodeIds
                   + " have not confirmed it. Until they reach the log, those that run can answer"
                   + " stale reads and administrators under the previous settings.");
+      return nodeIds.isEmpty() ? ExitCode.OK : SealstoreCommand.UNKNOWN_OUTCOME_EXIT_CODE;
     }
-    return ExitCode.OK;
   }
 }

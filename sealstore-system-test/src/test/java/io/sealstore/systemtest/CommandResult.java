@@ -52,6 +52,12 @@ record CommandResult(int exitCode, String output, String errorOutput) {
     return output;
   }
 
+  /** Asserts that a change is stored but not confirmed by all nodes, and returns the output. */
+  String assertUnconfirmed() {
+    assertThat(exitCode).as("exit code of %s", this).isEqualTo(3);
+    return output;
+  }
+
   /** Asserts success and returns the parsed standard output. */
   JsonNode parseJson() {
     return JsonMapper.shared().readTree(assertSuccess());

@@ -88,7 +88,8 @@ class RevocationTest {
         .addAll(List.of("-HContent-Type:application/json", "-d", body.replace('\'', '"')));
     Process commit = curl.start();
     try {
-      secure.runCommand("access revoke shop").assertSuccess();
+      assertThat(secure.runCommand("access revoke shop").assertUnconfirmed())
+          .contains(getReaderId(OTHER_SHARD));
       assertThat(commit.waitFor(ProcessCluster.TIMEOUT)).isTrue();
     } finally {
       commit.destroy();

@@ -50,11 +50,11 @@ class SecureStandbyTest {
 
     waitForStaleRead("reports", "permission_denied");
     west.cluster().killNode("gateway-1");
-    assertThat(east.runCommand("access quota batch --rate=1 --json").assertSuccess())
+    assertThat(east.runCommand("access quota batch --rate=1 --json").assertUnconfirmed())
         .contains("standby/gateway-1");
     west.cluster().killNodes();
     east.runCommand("credentials retire-authorities").assertFailure("could cut it off");
-    east.runCommand("access revoke leaked").assertSuccess();
+    east.runCommand("access revoke leaked").assertUnconfirmed();
     east.runCommand("feed create audit").assertSuccess();
     east.cluster().killNodes();
     west.cluster().startNodes();
