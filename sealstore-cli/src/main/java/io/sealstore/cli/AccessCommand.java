@@ -85,10 +85,16 @@ final class AccessCommand {
         description = "monitor (no records), read-only or read-write; admin for * ends all limits.")
     String access;
 
+    @Option(
+        names = "--reinstate",
+        description = "End a revocation, for every key that has this name.")
+    boolean isReinstated;
+
     @Override
     SettingsAdmin.Change changeSettings(SettingsAdmin admin) {
       Access level = Access.parseAccess(access);
-      return updateRule(admin, rule -> rule.addGrant(pattern, level));
+      return updateRule(
+          admin, rule -> (isReinstated ? rule.reinstateAccess() : rule).addGrant(pattern, level));
     }
   }
 

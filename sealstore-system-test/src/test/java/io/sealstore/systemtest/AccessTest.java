@@ -225,7 +225,8 @@ class AccessTest {
     }
     assertThat(secure.getPath("leaked", "storage-1", "/metrics")).contains("is revoked");
     assertThat(secure.readLogs()).containsPattern("Accepted identity=leaked .*CheckpointRequest");
-    secure.runCommand("access grant leaked --table=* --access=admin").assertSuccess();
+    secure.runCommand("access grant leaked --table=* --access=admin").assertFailure("is revoked");
+    secure.runCommand("access grant leaked --table=* --access=admin --reinstate").assertSuccess();
     secure.runCommand("log read --identity=leaked").assertSuccess();
   }
 
@@ -321,7 +322,8 @@ class AccessTest {
   @Test
   void delayedGrantDoesNotEndLaterRevocation() throws Exception {
     secure.issueIdentity("delayed", "read-only");
-    UnaryOperator<IdentityRule> grant = rule -> rule.addGrant("event", Access.READ_ONLY);
+    UnaryOperator<IdentityRule> grant =
+        rule -> rule.reinstateAccess().addGrant("event", Access.READ_ONLY);
     var isFirstAttempt = new AtomicBoolean(true);
     try (var admin = connectAdmin();
         var other = connectAdmin()) {

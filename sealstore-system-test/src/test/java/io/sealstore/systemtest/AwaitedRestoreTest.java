@@ -19,9 +19,15 @@ import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.local.LocalTopology;
+import io.sealstore.tools.security.SettingsAdmin;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.ClusterSettings;
+import io.sealstore.transport.security.IdentityRule;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -70,6 +76,37 @@ class AwaitedRestoreTest {
       assertThat(payOrder(client, PAYMENT_OPTIONS).isDuplicate()).isTrue();
     }
     target.waitUntilStatus(status -> status.get("available").asBoolean());
+  }
+
+  @Test
+  void keepsRestrictionsOfAccessThatFollowRestorePoint() throws Exception {
+    Path backup = directory.resolve("backup");
+    IdentityRule reader = IdentityRule.UNLIMITED.addGrant("seat", Access.READ_ONLY);
+    IdentityRule writer = reader.addGrant("seat", Access.READ_WRITE);
+    var earlierRules = Map.of("narrowed", writer, "widened", reader);
+    long position = putSettings(new ClusterSettings(earlierRules, Map.of("seat", 1L), Set.of()));
+    var laterRules = Map.of("leaked", reader.revokeAccess(), "narrowed", reader, "widened", writer);
+    var _ = putSettings(new ClusterSettings(laterRules, Map.of(), Set.of()));
+    source.runSubcommand("backup", "--to", backup).assertSuccess();
+
+    target.runSubcommand("restore", "--from", backup, "--position", position).assertSuccess();
+
+    var expectedRules =
+        Map.of("leaked", reader.revokeAccess(), "narrowed", reader, "widened", reader);
+    try (var admin = new SettingsAdmin(ClientConfig.load(target.getClusterFile()))) {
+      assertThat(admin.fetchSettings())
+          .isEqualTo(new ClusterSettings(expectedRules, Map.of("seat", 1L), Set.of()));
+    }
+  }
+
+  private long putSettings(ClusterSettings settings) {
+    try (var client = source.connectClient()) {
+      return client
+          .commitConditionally(
+              Map.of(), writes -> writes.put(ClusterSettings.KEY, settings.encodeValue()))
+          .position()
+          .value();
+    }
   }
 
   @Test

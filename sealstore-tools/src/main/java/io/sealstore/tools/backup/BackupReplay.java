@@ -1,11 +1,13 @@
 package io.sealstore.tools.backup;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
 import io.sealstore.tools.bulk.Progress;
@@ -87,6 +89,22 @@ public final class BackupReplay {
   /** Passes the last state, with the records that an incomplete restore has written. */
   void replayIncompleteRestore(PassHandler handler) throws IOException, InterruptedException {
     var _ = replayPasses(manifest.getLastPosition(), handler, /* ignoresFence= */ true);
+  }
+
+  /** Returns the record of {@code key} at the last position. Only its bucket is held in memory. */
+  VersionedValue readLastValue(Key key) throws IOException {
+    int bucket = BucketRange.getBucket(key.getPartitionHash());
+    var buckets = new BucketRange(bucket, bucket + 1);
+    var replayer = new Replayer(ReplayFormat.DEFAULT, buckets, new Metrics());
+    long position = manifest.getLastPosition();
+    verifyCheckpointFiles();
+    try (var store = new RecordStore(STORE_SETTINGS)) {
+      loadCheckpoints(buckets, replayer, store);
+      for (int index = 0; index < manifest.segments().size(); index++) {
+        replaySegment(index, position, checkpoints.getReplayOffset(buckets), replayer, store);
+      }
+      return store.getValue(key, position);
+    }
   }
 
   /** Returns the {@linkplain Replayer#exportTimeState log time} of the last pass. */

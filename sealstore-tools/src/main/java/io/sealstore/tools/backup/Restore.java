@@ -16,12 +16,14 @@ import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.RecordVisitor;
+import io.sealstore.transport.security.ClusterSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the state of a backup into an empty cluster with ordinary transactions, at positions above
@@ -44,6 +46,9 @@ public final class Restore {
 
   /** The last position before the new log, or 0 until the gap exists. */
   private long basePosition;
+
+  /** The value of the {@link ClusterSettings} at the point, which is written last. */
+  private byte @Nullable [] settingsValue;
 
   private long recordCount;
   private int omittedBoundCount;
@@ -68,6 +73,7 @@ public final class Restore {
             new BackupReplay(
                 point.generation().directory(), point.generation().manifest(), settings, progress);
         var takeover = new RestoreTakeover(config, client, progress);
+        var restrictions = LaterRestrictions.readRules(point, settings, progress);
         String awaitedId =
             start == null ? RestoreStart.beginInAwaitingCluster(client, admin, takeover) : null;
         if (start == null && awaitedId == null) {
@@ -98,6 +104,7 @@ public final class Restore {
               }
               writeRecords(store.openCursor(buckets), writer);
             });
+        writeSettings(restrictions, writer);
         for (LostRange range : point.generation().manifest().lostRanges()) {
           if (range.getFirstPosition() <= position) {
             writeOmittedRange(writer, range.getFirstPosition(), range.getLastPosition());
@@ -136,6 +143,14 @@ public final class Restore {
     basePosition = Position.getSnapshotAt(startOffset - 1);
   }
 
+  private void writeSettings(LaterRestrictions restrictions, BulkWriter writer) {
+    byte[] value = restrictions.restrictSettings(settingsValue);
+    if (value != null) {
+      writer.addRecord(new BulkRecord(ClusterSettings.KEY, value));
+      recordCount++;
+    }
+  }
+
   private void writeOmittedRange(BulkWriter writer, long firstPosition, long lastPosition) {
     for (long bound : new long[] {firstPosition, lastPosition}) {
       writer.addRecord(
@@ -147,8 +162,10 @@ public final class Restore {
     RecordVisitor visitor =
         (_, bytes, keySize, valueSize, _, expiryMillis) -> {
           Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
-          // The position can lie before the end of an earlier restore, in the same entry.
-          if (!key.equals(RestoreFence.COUNTER_KEY)) {
+          if (key.equals(ClusterSettings.KEY)) {
+            settingsValue = Arrays.copyOfRange(bytes, keySize, keySize + valueSize);
+          } else if (!key.equals(RestoreFence.COUNTER_KEY)) {
+            // The fence is present if the position precedes an earlier restore's end in its entry.
             writer.addRecord(
                 new BulkRecord(
                     key, Arrays.copyOfRange(bytes, keySize, keySize + valueSize), expiryMillis));

@@ -14,11 +14,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A position, and the newest generation that can restore it.
  *
+ * @param laterGenerations those that end after the position, oldest first
  * @param highestPosition the last position of all generations
  * @param lastTime the time of that position, or null if the backup has no times
  */
 public record RestorePoint(
-    Generation generation, long position, long highestPosition, @Nullable Instant lastTime) {
+    Generation generation,
+    long position,
+    List<Generation> laterGenerations,
+    long highestPosition,
+    @Nullable Instant lastTime) {
   public static RestorePoint findLatest(List<Generation> generations) {
     return findPosition(generations, generations.getLast().manifest().getLastPosition());
   }
@@ -38,6 +43,9 @@ public record RestorePoint(
     return new RestorePoint(
         generation,
         position,
+        generations.stream()
+            .filter(later -> later.manifest().getLastPosition() > position)
+            .toList(),
         last.getLastPosition(),
         last.lastTimeMillis() == 0 ? null : Instant.ofEpochMilli(last.lastTimeMillis()));
   }

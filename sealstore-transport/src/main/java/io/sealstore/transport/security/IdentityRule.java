@@ -56,8 +56,12 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants, long r
                         .includes(grant.getValue())));
   }
 
-  /** The first grant ends the access to all other tables. Any grant ends a revocation. */
+  /** The first grant ends the access to all other tables. */
   public IdentityRule addGrant(String pattern, Access access) {
+    if (isRevoked) {
+      throw new IllegalArgumentException(
+          "the identity is revoked; issue one with a new name, or pass --reinstate to make every earlier key of this name valid again");
+    }
     Map<String, Access> newGrants =
         new HashMap<>(hasGrants() && access != Access.ADMIN ? grants : Map.of());
     newGrants.put(pattern, access);
@@ -76,6 +80,11 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants, long r
 
   public IdentityRule revokeAccess() {
     return new IdentityRule(/* isRevoked= */ true, Map.of(), requestsPerSecond);
+  }
+
+  /** Ends a revocation, for every key of the identity. It then has access to no table. */
+  public IdentityRule reinstateAccess() {
+    return new IdentityRule(/* isRevoked= */ false, grants, requestsPerSecond);
   }
 
   public IdentityRule withRequestRate(long newRequestsPerSecond) {

@@ -1,9 +1,9 @@
 package io.sealstore.transport.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdentityRuleTest {
   private static final IdentityRule WRITER =
@@ -21,10 +21,12 @@ class IdentityRuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "revoked-access-returns: rules name identities, not keys",
-      withExceptions = AssertionError.class)
-  void grantOfOneTableRevivesNoRevokedKey() {
-    assertThat(WRITER.revokeAccess().addGrant("event", Access.READ_ONLY).isRevoked()).isTrue();
+  void grantRevivesRevokedKeyOnlyAfterReinstatement() {
+    IdentityRule revoked = WRITER.revokeAccess();
+
+    assertThatThrownBy(() -> revoked.addGrant("event", Access.READ_ONLY))
+        .hasMessageContaining("is revoked");
+    assertThat(revoked.reinstateAccess().addGrant("event", Access.READ_ONLY))
+        .isEqualTo(IdentityRule.UNLIMITED.addGrant("event", Access.READ_ONLY));
   }
 }
