@@ -51,6 +51,32 @@ class LostPositionScenarioTest {
   }
 
   @Test
+  void refusesLostPositionForDeletionsFeedsAndIds() {
+    pair.startStandby();
+    var _ = pair.cutLink();
+    Position lost = putSeat(pair.first);
+    pair.first.getNodes().forEach(SimulatedNode::losePower);
+    pair.failOver(pair.second);
+    Position later = putSeat(pair.second);
+    AsyncSealstoreClient client = connectClient(pair.second);
+    TransactionOptions options = OPTIONS.withMinimumPosition(lost);
+
+    for (var call :
+        List.of(
+            client.deleteIdempotencyKey(OPTIONS, "payment", lost),
+            client.deleteIdempotencyKeys(OPTIONS, "pay", lost),
+            client.createTransactionId(options),
+            client.createKeyId(options.withIdempotencyKey("payment")),
+            client.fetchFeed(options, "audit"),
+            client.readChanges(options, new Position(0), later, Set.of()))) {
+      assertThatThrownBy(() -> pair.second.waitForResult(call))
+          .hasMessageContaining(Refusal.LOST_POSITION_DETAIL);
+    }
+    assertThat(pair.second.waitForResult(client.deleteIdempotencyKeys(OPTIONS, "pay", later)))
+        .isZero();
+  }
+
+  @Test
   void resumesFeedAfterPageWhoseBoundIsInGap() {
     pair.startStandby();
     Position copied = putSeat(pair.first);

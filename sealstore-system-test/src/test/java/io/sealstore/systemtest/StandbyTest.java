@@ -15,6 +15,7 @@ import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -165,6 +166,7 @@ class StandbyTest {
       west.startNodes();
       runStandby(west, "promote", "--force", "--confirm-primary-stopped").assertSuccess();
       west.runSubcommand("backup", "--to", backup).assertSuccess();
+      assertDeletionsAreRefused(HttpEndpoint.ofNode(west, "gateway-1"), lost);
     }
 
     try (var restored = createCluster("restored")) {
@@ -183,6 +185,24 @@ class StandbyTest {
             .hasMessageContaining("is not in this cluster");
       }
     }
+  }
+
+  private static void assertDeletionsAreRefused(HttpEndpoint gateway, Position lost)
+      throws Exception {
+    Map<String, Object> deletion =
+        new HashMap<>(
+            Map.of("table", "seat", "partitionKey", "a", "throughPosition", lost.value()));
+    gateway
+        .postJson("/v1/delete-range", deletion)
+        .assertError(400, "invalid_request", "not_applied");
+    deletion.put("idempotencyKey", "cleanup");
+    assertThat(
+            gateway
+                .postJson("/v1/delete-range", deletion)
+                .parseJson(504)
+                .get("forgotten")
+                .asBoolean())
+        .isTrue();
   }
 
   private static Position putRecord(SealstoreClient client, Key key) {

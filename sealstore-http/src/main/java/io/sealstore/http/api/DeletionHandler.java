@@ -7,6 +7,7 @@ import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
@@ -95,12 +96,18 @@ final class DeletionHandler {
                   }
                   return deletion;
                 });
-    return deletions
-        .runDeletion(
-            query.getLimit(),
-            request.partitionKey().length,
-            () -> current.runTransaction(options, function))
-        .exceptionallyCompose(failure -> recoverFromOtherLog(request, options, failure))
+    Supplier<CompletionStage<TransactionResult<RangeDeletion>>> deletion =
+        () ->
+            deletions
+                .runDeletion(
+                    query.getLimit(),
+                    request.partitionKey().length,
+                    () -> current.runTransaction(options, function))
+                .exceptionallyCompose(failure -> recoverFromOtherLog(request, options, failure));
+    return checkBound(current, request)
+        .handle((_, failure) ->
+            failure == null ? deletion.get() : recoverFromLostBound(request, options, failure))
+        .thenCompose(Function.identity())
         .thenApply(result ->
             new DeletedPage(
                 result.position(),
@@ -165,10 +172,33 @@ final class DeletionHandler {
   /** The first copy may have committed in the former log, and a restore may still bring it. */
   private CompletionStage<TransactionResult<RangeDeletion>> recoverFromOtherLog(
       ScanRequest request, TransactionOptions options, Throwable failure) {
-    if (request.idempotencyKey() == null
-        || !CommitHandler.isOtherLog(request.logId(), client.get())) {
-      return CompletableFuture.failedStage(failure);
-    }
+    return request.idempotencyKey() != null
+            && CommitHandler.isOtherLog(request.logId(), client.get())
+        ? lookUpFirstCopy(options, "logId=" + request.logId())
+        : CompletableFuture.failedStage(failure);
+  }
+
+  /** Refuses a {@code throughPosition} that is lost, or that this log has not reached. */
+  private static CompletionStage<?> checkBound(AsyncSealstoreClient current, ScanRequest request) {
+    Position through = createBound(request.throughPosition());
+    return through.value() == Long.MAX_VALUE
+        ? CompletableFuture.completedStage(through)
+        : current.fetchLatestPosition(
+            createOptions(request.options()).withMinimumPosition(through));
+  }
+
+  /** The first copy may have committed among the lost commits. */
+  private CompletionStage<TransactionResult<RangeDeletion>> recoverFromLostBound(
+      ScanRequest request, TransactionOptions options, Throwable failure) {
+    return request.idempotencyKey() != null
+            && failure instanceof NotAppliedException refusal
+            && refusal.getReason() == NotAppliedException.Reason.INVALID_REQUEST
+        ? lookUpFirstCopy(options, "throughPosition=" + request.throughPosition())
+        : recoverFromOtherLog(request, options, failure);
+  }
+
+  private CompletionStage<TransactionResult<RangeDeletion>> lookUpFirstCopy(
+      TransactionOptions options, String foreignField) {
     var emptyDeletion = CompletableFuture.completedStage(new RangeDeletion(0, Optional.empty()));
     return client
         .get()
@@ -176,9 +206,7 @@ final class DeletionHandler {
         .thenApply(result -> {
           if (!result.isDuplicate()) {
             throw HttpFailure.ofForgottenOutcome(
-                "logId="
-                    + request.logId()
-                    + " is not that of the cluster, which lacks this idempotencyKey");
+                foreignField + " is not that of the cluster, which lacks this idempotencyKey");
           }
           return result;
         });

@@ -63,7 +63,19 @@ final class RangeDeleter {
    */
   <T> CompletableFuture<T> startDeletion(LongFunction<T> converter) {
     var result = new CompletableFuture<T>();
-    deleteNextPage(result, converter);
+    if (maxVersion == Long.MAX_VALUE) {
+      deleteNextPage(result, converter);
+      return result;
+    }
+    // The read refuses a bound that a failover or a restore has lost.
+    var unused =
+        new LatestPositionRead(session, options.withMinimumPosition(new Position(maxVersion)))
+            .startRequest()
+            .thenRun(() -> deleteNextPage(result, converter))
+            .exceptionally(failure -> {
+              result.completeExceptionally(Failures.unwrapError(failure));
+              return null;
+            });
     return result;
   }
 

@@ -85,12 +85,12 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
 
   @Override
   public CompletableFuture<String> createTransactionId(TransactionOptions options) {
-    return new TransactionIdRequest(this, options).startRequest();
+    return startAfterMinimumPosition(options, new TransactionIdRequest(this, options));
   }
 
   @Override
   public CompletableFuture<String> createKeyId(TransactionOptions options) {
-    return new KeyIdRequest(this, options).startRequest();
+    return startAfterMinimumPosition(options, new KeyIdRequest(this, options));
   }
 
   @Override
@@ -154,23 +154,26 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   @Override
   public CompletableFuture<ChangePage> readChanges(
       TransactionOptions options, Position after, Position through, ChangeFilter filter) {
-    return new ChangeRead(this, options, after, through, filter).startRequest();
+    return startAfterMinimumPosition(
+        options, new ChangeRead(this, options, after, through, filter));
   }
 
   @Override
   public CompletableFuture<StoredFeed> fetchFeed(TransactionOptions options, String name) {
-    return new FeedRequest(this, options, id -> new FeedLookupRequest(id, options.priority(), name))
-        .startRequest();
+    return startAfterMinimumPosition(
+        options,
+        new FeedRequest(this, options, id -> new FeedLookupRequest(id, options.priority(), name)));
   }
 
   @Override
   public CompletableFuture<StoredFeed> acknowledgeFeed(
       TransactionOptions options, FeedDefinition feed, Position position) {
-    return new FeedRequest(
+    return startAfterMinimumPosition(
+        options,
+        new FeedRequest(
             this,
             options,
-            id -> new FeedAcknowledgementRequest(id, options.priority(), feed, position.value()))
-        .startRequest();
+            id -> new FeedAcknowledgementRequest(id, options.priority(), feed, position.value())));
   }
 
   @Override
@@ -180,10 +183,7 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
 
   @Override
   public CompletableFuture<Position> fetchDeletionBound(TransactionOptions options) {
-    var request = new DeletionBoundRequest(this, options);
-    return options.minimumPosition().value() == 0
-        ? request.startRequest()
-        : fetchLatestPosition(options).thenCompose(position -> request.startRequest());
+    return startAfterMinimumPosition(options, new DeletionBoundRequest(this, options));
   }
 
   @Override
@@ -196,6 +196,14 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
     SessionClient client = clientFactory.get();
     client.setRequiredLogId(logId);
     return client;
+  }
+
+  /** These requests carry no minimum position, so a read first refuses one that is lost. */
+  private <T> CompletableFuture<T> startAfterMinimumPosition(
+      TransactionOptions options, SingleRequest<T> request) {
+    return options.minimumPosition().value() == 0
+        ? request.startRequest()
+        : fetchLatestPosition(options).thenCompose(position -> request.startRequest());
   }
 
   private <T> CompletableFuture<T> deleteKeys(
