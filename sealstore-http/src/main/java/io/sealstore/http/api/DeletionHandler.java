@@ -96,18 +96,18 @@ final class DeletionHandler {
                   }
                   return deletion;
                 });
-    Supplier<CompletionStage<TransactionResult<RangeDeletion>>> deletion =
-        () ->
-            deletions
-                .runDeletion(
-                    query.getLimit(),
-                    request.partitionKey().length,
-                    () -> current.runTransaction(options, function))
-                .exceptionallyCompose(failure -> recoverFromOtherLog(request, options, failure));
-    return checkBound(current, request)
-        .handle((_, failure) ->
-            failure == null ? deletion.get() : recoverFromLostBound(request, options, failure))
-        .thenCompose(Function.identity())
+    return deletions
+        .runDeletion(
+            query.getLimit(),
+            request.partitionKey().length,
+            () ->
+                checkBound(current, request)
+                    .handle((_, failure) ->
+                        failure == null
+                            ? current.runTransaction(options, function)
+                            : recoverFromLostBound(request, options, failure))
+                    .thenCompose(Function.identity()))
+        .exceptionallyCompose(failure -> recoverFromOtherLog(request, options, failure))
         .thenApply(result ->
             new DeletedPage(
                 result.position(),
@@ -194,7 +194,7 @@ final class DeletionHandler {
             && failure instanceof NotAppliedException refusal
             && refusal.getReason() == NotAppliedException.Reason.INVALID_REQUEST
         ? lookUpFirstCopy(options, "throughPosition=" + request.throughPosition())
-        : recoverFromOtherLog(request, options, failure);
+        : CompletableFuture.failedStage(failure);
   }
 
   private CompletionStage<TransactionResult<RangeDeletion>> lookUpFirstCopy(

@@ -288,6 +288,7 @@ class DeletionTest {
   @Test
   void keepsIdempotencyKeyAboveBound() {
     var result = cluster.client.deleteIdempotencyKey(DEFAULT, "a", new Position(1));
+    assertThat(cluster.answerRead(SNAPSHOT).selector().callerPosition()).isEqualTo(1);
     answerScan(SNAPSHOT, new Row(encodeText("a"), 2, VALUE));
 
     assertThat(getValue(result)).isFalse();
