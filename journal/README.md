@@ -95,6 +95,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [The gateway's socket thread, and its packets](decisions/gateway-socket-thread.md)
 - [Shared frames and socket threads](decisions/frames-and-socket-threads.md): **superseded** in part by [The gateway's socket thread, and its packets](decisions/gateway-socket-thread.md)
 - [The collector and the heap](decisions/garbage-collection.md)
+- [The CPU time of the JIT compiler](decisions/compiler-time.md)
 - [The opening second](decisions/cold-start.md)
 - [The ahead-of-time cache of a node](decisions/startup-cache.md)
 - [Layers of the client, flush order, backoff, pauses and timing constants](decisions/code-structure.md)
