@@ -7,7 +7,11 @@
 **Cause.** Only a holder that writes nothing dismisses the queue. A holder reads the newest snapshot, at which the previous holder has already released the seat, so each one writes.
 The seat is free but reserved during almost all of a turn, so every arrival queues.
 
-**Open; no fix was built.** A holder could read at the [first change](../../decisions/first-change.md) after its last attempt, find the seat held, and dismiss the others.
-A holder that always writes would then lose its turn and its rank, so it must be able to run again in the same turn. Attempts must also be measured from the function's start, or a lease ends before a first read after 250 ms.
+A queue also formed for functions that always write. The turns serialized work that cannot conflict, so a key that commits 100 times a second without a queue committed 6 times with one.
 
-**Test.** `HotSeatRecoveryScenarioTest.drainsQueueAfterCallsWithTwoAttempts` is expected to fail, beside a control without the disturbance.
+**Fix.** If an attempt has spent more time before its first read than after it, its retry starts at once, and that read waits for the turn. A turn then lasts from the read to the commit, as the lease assumes. The holder also reads right after the previous holder's write, finds the seat held, and dismisses the others.
+The cost is one more run of the function in a transaction that the queue refuses.
+
+The proposed fix, a holder that reads at the [first change](../../decisions/first-change.md), was not built: it would help only functions that then write nothing.
+
+**Test.** `HotSeatRecoveryScenarioTest`, with 150 and 500 ms of work, for seats and for a key that every visit writes.

@@ -12,14 +12,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Visitors hold and release one seat. Each attempt works for 150 ms before its first read. */
 class HotSeatRecoveryScenarioTest {
   private static final Key SEAT = Key.of("seat", "1");
   private static final byte FREE = 0;
   private static final byte HELD = 1;
-  private static final long WORK_NANOS = Duration.ofMillis(150).toNanos();
   private static final int VISITS_PER_SECOND = 150;
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withReadMode(ReadMode.BARRIER);
@@ -30,6 +30,10 @@ class HotSeatRecoveryScenarioTest {
 
   private final List<SimulatedClient> clients =
       Stream.generate(cluster::connectClient).limit(20).toList();
+  private long workNanos = Duration.ofMillis(150).toNanos();
+
+  /** If true, every visit writes the seat, and none releases it. */
+  private boolean isAlwaysWriting;
 
   @Test
   void queuesNobodyWithoutDisturbance() {
@@ -39,9 +43,6 @@ class HotSeatRecoveryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stress-hot-key-queue-never-drains",
-      withExceptions = AssertionError.class)
   void drainsQueueAfterCallsWithTwoAttempts() {
     runVisits(/* seconds= */ 1, OPTIONS.withMaxAttemptCount(2));
     runVisits(/* seconds= */ 20, OPTIONS);
@@ -49,14 +50,30 @@ class HotSeatRecoveryScenarioTest {
     assertThat(cluster.getSequencer().getMetric("filter_queued_transactions")).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"150, false", "500, false", "150, true", "500, true"})
+  void drainsQueueWithinFiveSeconds(int workMillis, boolean isAlwaysWriting) {
+    this.workNanos = Duration.ofMillis(workMillis).toNanos();
+    this.isAlwaysWriting = isAlwaysWriting;
+    runVisits(/* seconds= */ 1, OPTIONS.withMaxAttemptCount(2));
+    runVisits(/* seconds= */ 5, OPTIONS);
+
+    assertThat(cluster.getSequencer().getCounter("filter_reservations")).isPositive();
+    assertThat(cluster.getSequencer().getMetric("filter_queued_transactions")).isLessThan(10);
+    assertThat(cluster.getSequencer().getCounter("filter_reservation_expiries")).isZero();
+    assertThat(cluster.getSequencer().getCounter("filter_reservation_overflows")).isZero();
+  }
+
   private void runVisits(int seconds, TransactionOptions options) {
-    for (int count = 0; count < seconds * VISITS_PER_SECOND; count++) {
+    // The key commits about 100 times a second.
+    int visitsPerSecond = isAlwaysWriting ? VISITS_PER_SECOND / 3 : VISITS_PER_SECOND;
+    for (int count = 0; count < seconds * visitsPerSecond; count++) {
       startVisit(cluster.getSimulation().drawElement(clients), options);
-      cluster.runFor(Duration.ofSeconds(1).dividedBy(VISITS_PER_SECOND));
+      cluster.runFor(Duration.ofSeconds(1).dividedBy(visitsPerSecond));
     }
   }
 
-  private static void startVisit(SimulatedClient client, TransactionOptions options) {
+  private void startVisit(SimulatedClient client, TransactionOptions options) {
     var _ =
         client
             .getApi()
@@ -64,14 +81,14 @@ class HotSeatRecoveryScenarioTest {
                 options,
                 transaction -> {
                   var work = new CompletableFuture<Boolean>();
-                  client.getProcess().schedule(WORK_NANOS, () -> work.complete(true));
+                  client.getProcess().schedule(workNanos, () -> work.complete(true));
                   return work.thenCompose(_ -> transaction.get(SEAT))
                       .thenApply(value -> {
                         boolean isFree = value.isEmpty() || value.orElseThrow()[0] == FREE;
-                        if (isFree) {
+                        if (isFree || isAlwaysWriting) {
                           transaction.put(SEAT, new byte[] {HELD});
                         }
-                        return isFree;
+                        return isFree && !isAlwaysWriting;
                       });
                 })
             .thenAccept(result -> {

@@ -59,6 +59,9 @@ final class Attempt {
   /** The read of the idempotency key's record, before which the function must see no value. */
   private @Nullable AttemptRead<?> keyLookup;
 
+  /** Runs in place of the first request, which then waits for {@link #releaseReads}. */
+  private @Nullable Runnable firstReadHandler;
+
   private boolean hasUntrackedReads;
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
@@ -176,6 +179,19 @@ final class Attempt {
     }
   }
 
+  /** Holds the reads from the first one on, and then runs {@code handler}. */
+  void holdFirstRead(Runnable handler) {
+    firstReadHandler = handler;
+  }
+
+  /** Releases the reads like {@link #releaseReads}, but fails them. */
+  void failHeldReads(NotAppliedException readFailure) {
+    failure = failure == null && !hasEnded ? readFailure : failure;
+    holdCount--;
+    restartWaitingReads();
+    transaction.limitStageWait();
+  }
+
   /** Runs {@code read} just before the next other read, or in {@link #runDeferredRead}. */
   void deferKeyLookup(AttemptRead<?> read) {
     deferredRead = read;
@@ -209,6 +225,14 @@ final class Attempt {
     hasUntrackedReads |= !read.isTracked;
     if (mustReadsWait()) {
       waitingReads = AppendLists.appendAll(waitingReads, List.of(read));
+      return;
+    }
+    Runnable handler = firstReadHandler;
+    if (handler != null) {
+      firstReadHandler = null;
+      holdReads();
+      startRead(read);
+      handler.run();
       return;
     }
     RequestDispatcher dispatcher = transaction.getSession().dispatcher;

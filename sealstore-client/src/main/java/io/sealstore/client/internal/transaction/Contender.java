@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.protocol.transaction.Contention.NO_RESERVATION;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
@@ -20,6 +21,7 @@ import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.Starvation;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a transaction that has lost an attempt queues for a reservation, and holds it. */
 final class Contender {
+  /** A shorter delay before an attempt's first read is only that of a change of threads. */
+  private static final long MIN_READ_DELAY_NANOS = MILLISECONDS.toNanos(1);
 
   private final Session session;
   private final TransactionOptions options;
@@ -52,12 +56,23 @@ final class Contender {
   private long causeHash;
   private long contentionStartNanos;
   private long reservationId = NO_RESERVATION;
+  private long attemptStartNanos;
+
+  /** Whether an attempt has spent most of its time before its first read. */
+  private boolean readsLate;
+
+  /** Makes the next attempt request its turn. */
+  private @Nullable Consumer<Attempt> deferredRequest;
+
+  /** Null once the attempt has ended, which a function can do while its reads wait for the turn. */
+  private @Nullable Poll activePoll;
 
   Contender(Session session, TransactionOptions options, long deadlineNanos) {
     this.session = session;
     this.options = options;
     this.deadlineNanos = deadlineNanos;
     this.contentionStartNanos = deadlineNanos - options.timeout().toNanos();
+    this.attemptStartNanos = contentionStartNanos;
   }
 
   long getReservationId() {
@@ -87,6 +102,57 @@ final class Contender {
     return conflict.isReserved() || isStarving();
   }
 
+  void recordReadDelay(Attempt lostAttempt, long attemptNanos) {
+    readsLate |=
+        lostAttempt.hasSentRead()
+            && lostAttempt.getFirstReadNanos() - attemptStartNanos
+                > Math.max(attemptNanos, MIN_READ_DELAY_NANOS);
+  }
+
+  /**
+   * Runs {@code startRetry} in the turn of an attempt like {@code lostAttempt}. A function that
+   * reads late starts at once instead, and its first read waits for the turn. Otherwise the turns
+   * would serialize work that cannot conflict, and the key's queue would never drain.
+   */
+  void retryInTurn(
+      Attempt lostAttempt,
+      long attemptNanos,
+      @Nullable Key conflictKey,
+      Runnable startRetry,
+      Consumer<? super NotAppliedException> onFailure) {
+    ReadSet reads = lostAttempt.reads.createReadSet();
+    SnapshotPolicy policy = lostAttempt.transaction.getSnapshotPolicy();
+    BiConsumer<Runnable, Consumer<? super NotAppliedException>> requestTurn =
+        (onTurn, onRefusal) ->
+            awaitTurn(
+                reads,
+                lostAttempt.writes,
+                attemptNanos,
+                conflictKey,
+                position -> {
+                  policy.preferPosition(position);
+                  policy.startRetry(reservationId);
+                  onTurn.run();
+                },
+                onRefusal);
+    if (readsLate) {
+      deferredRequest = next -> requestTurn.accept(next::releaseReads, next::failHeldReads);
+      startRetry.run();
+    } else {
+      requestTurn.accept(startRetry, onFailure);
+    }
+  }
+
+  /** Must precede the function of every retry. */
+  void startAttempt(Attempt attempt) {
+    attemptStartNanos = session.environment.getNanoTime();
+    Consumer<Attempt> request = deferredRequest;
+    deferredRequest = null;
+    if (request != null) {
+      attempt.holdFirstRead(() -> request.accept(attempt));
+    }
+  }
+
   /**
    * Waits for the turn of an attempt like the last one. Then {@code onTurn} gets a position that
    * its reads should include, which may never be released (rule 9).
@@ -97,7 +163,7 @@ final class Contender {
       long attemptNanos,
       @Nullable Key conflictKey,
       LongConsumer onTurn,
-      Consumer<RuntimeException> onFailure) {
+      Consumer<? super NotAppliedException> onFailure) {
     List<Key> writtenKeys =
         writes
             .streamKeys()
@@ -116,7 +182,8 @@ final class Contender {
     if (!isRequeued) {
       reservationId = session.environment.getRandom().nextLong(1, Long.MAX_VALUE);
     }
-    session.dispatcher.submitRequest(new Poll(claim, conflictKey, onTurn, onFailure));
+    activePoll = new Poll(claim, conflictKey, onTurn, onFailure);
+    session.dispatcher.submitRequest(activePoll);
   }
 
   /** The next attempt is in a turn that the caller has obtained. */
@@ -130,6 +197,7 @@ final class Contender {
    * reservation, this one stays for {@link #awaitTurn}, so that the transaction keeps its rank.
    */
   void finishAttempt(CommitReply reply) {
+    activePoll = null;
     if (reservationId == NO_RESERVATION) {
       return;
     }
@@ -155,6 +223,7 @@ final class Contender {
 
   /** If the message is lost, the lease ends the reservation. */
   private void releaseReservation(boolean hasDeclined) {
+    activePoll = null;
     if (reservationId != NO_RESERVATION) {
       session.dispatcher.sendNotice(
           session,
@@ -187,16 +256,17 @@ final class Contender {
   }
 
   private final class Poll extends Request {
+    private final long polledId = reservationId;
     private final Claim claim;
     private final @Nullable Key conflictKey;
     private final LongConsumer onTurn;
-    private final Consumer<RuntimeException> onFailure;
+    private final Consumer<? super NotAppliedException> onFailure;
 
     Poll(
         Claim claim,
         @Nullable Key conflictKey,
         LongConsumer onTurn,
-        Consumer<RuntimeException> onFailure) {
+        Consumer<? super NotAppliedException> onFailure) {
       super(session, options.priority(), deadlineNanos);
       this.claim = claim;
       this.conflictKey = conflictKey;
@@ -209,7 +279,7 @@ final class Contender {
       return new ReserveRequest(
           requestId,
           priority,
-          reservationId,
+          polledId,
           claim,
           toMillis(options.timeout().toNanos()),
           toMillis(getRemainingNanos()));
@@ -217,6 +287,9 @@ final class Contender {
 
     @Override
     protected void handleReply(ClientMessage message) {
+      if (!equals(activePoll)) {
+        return;
+      }
       var reply = (ReserveReply) message;
       switch (reply.status()) {
         case WAITING -> session.dispatcher.submitRequest(this);
@@ -251,6 +324,9 @@ final class Contender {
 
     @Override
     protected void handleFailure(Reason reason, String detail) {
+      if (!equals(activePoll)) {
+        return;
+      }
       abandonTurn();
       onFailure.accept(
           new NotAppliedException(reason, ReadTracker.toCallerKey(conflictKey), detail));

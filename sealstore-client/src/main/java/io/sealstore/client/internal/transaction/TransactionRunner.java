@@ -418,6 +418,7 @@ final class TransactionRunner<T extends @Nullable Object>
             outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
             Optional.ofNullable(ReadTracker.toCallerKey(conflictKey)));
     Contender contender = getContender();
+    contender.recordReadDelay(attempt, attemptNanos);
     // The turn of a slow client delays all others, so it first checks whether it still has to
     // write.
     boolean needsTurn = contender.recordConflict(outcome, attemptNanos) && !hasSupersededValues();
@@ -432,13 +433,8 @@ final class TransactionRunner<T extends @Nullable Object>
           this::handleFailure);
     } else if (needsTurn && isCommitConflict && canRetry()) {
       conflictReply = null;
-      contender.awaitTurn(
-          attempt.reads.createReadSet(),
-          attempt.writes,
-          attemptNanos,
-          conflictKey,
-          position -> retryInTurn(position, retry),
-          this::handleFailure);
+      contender.retryInTurn(
+          attempt, attemptNanos, conflictKey, () -> retryTransaction(retry), this::handleFailure);
     } else if (canRetry()) {
       retryTransaction(retry);
     } else if (isCommitConflict && isIdempotencyRecord(conflictKey)) {
@@ -503,11 +499,6 @@ final class TransactionRunner<T extends @Nullable Object>
     requireNonNull(keyedCall).lookUpOutcome(onUnused);
   }
 
-  private void retryInTurn(long position, Retry retry) {
-    snapshotPolicy.preferPosition(position);
-    retryTransaction(retry);
-  }
-
   private Contender getContender() {
     if (contender == null) {
       contender = new Contender(session, options, deadlineNanos);
@@ -547,6 +538,9 @@ final class TransactionRunner<T extends @Nullable Object>
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
+    if (contender != null) {
+      contender.startAttempt(attempt);
+    }
     run = new FunctionRun<>(attempt, keyedCall, this, result);
     isAttemptSuperseded = hasSupersededValues();
     if (conflictReply != null) {
