@@ -35,6 +35,9 @@ public final class LatencyWeight {
   /** A starved process answers some probes at once, so its last samples do not show severity. */
   private static final double EVIDENCE_SMOOTHING_FACTOR = 0.1;
 
+  /** After so many samples, the reference has followed a sudden rise of all latencies. */
+  private static final int REFERENCE_DELAY_SAMPLES = 7;
+
   private static final int STEP = 10;
 
   /** Near saturation a whole step is more than the others can take, or than this node can. */
@@ -68,6 +71,7 @@ public final class LatencyWeight {
   // Since the last step.
   private long sampleCount;
   private double slowEvidence;
+  private int slowSampleCount;
   private long fastEvidence;
   private boolean wasSlowWithoutLoad;
 
@@ -90,8 +94,8 @@ public final class LatencyWeight {
    *
    * @param isLoadShifting whether clients are already moving between the others. Quick steps would
    *     then pass the same clients around.
-   * @param isOverloaded whether the node refuses requests. That caps its latency, so a ratio that
-   *     could be noise otherwise is then enough.
+   * @param isOverloaded whether the node has a standing queue. Refusals cap its latency, so a ratio
+   *     that could be noise otherwise is then enough.
    */
   public void addSample(
       long latencyNanos, long referenceNanos, boolean isLoadShifting, boolean isOverloaded) {
@@ -106,7 +110,11 @@ public final class LatencyWeight {
     double logReference = getLogLatency(referenceNanos);
     addEvidence(logLatency, logReference);
     boolean isReduced = weight < NEARLY_FULL;
-    boolean isCauseKnown = isOverloaded || (isReduced && allowsQuickSteps);
+    boolean isOverloadLocal =
+        isOverloaded
+            && slowSampleCount >= REFERENCE_DELAY_SAMPLES
+            && meanLogLatency - logReference > LOG_SLOW_RATIO;
+    boolean isCauseKnown = isOverloadLocal || (isReduced && allowsQuickSteps);
     boolean isSlow = slowEvidence >= (isCauseKnown ? SLOW_EVIDENCE / 10 : SLOW_EVIDENCE);
     if (isSlow && weight == GatewayWeight.LOWEST) {
       wasSlowWithoutLoad |= !isLastStepRecent();
@@ -120,7 +128,7 @@ public final class LatencyWeight {
       reduceWeight(
           /* isSevere= */ !isReduced
               && allowsQuickSteps
-              && (isOverloaded || meanEvidence > LOG_SEVERE_RATIO - LOG_SLOW_RATIO));
+              && (isOverloadLocal || meanEvidence > LOG_SEVERE_RATIO - LOG_SLOW_RATIO));
     } else if (weight < GatewayWeight.FULL
         && fastEvidence >= MIN_RAISE_SAMPLES << raiseDoublingCount) {
       int step = raiseDoublingCount > 0 ? SMALL_STEP : STEP;
@@ -150,6 +158,7 @@ public final class LatencyWeight {
     double severity = Math.max(0, logRatio - LOG_SEVERE_RATIO);
     double evidence = logRatio - LOG_SLOW_RATIO + SEVERITY_FACTOR * severity;
     slowEvidence = Math.max(0, slowEvidence + evidence);
+    slowSampleCount = slowEvidence > 0 ? slowSampleCount + 1 : 0;
     meanEvidence += EVIDENCE_SMOOTHING_FACTOR * (evidence - meanEvidence);
     boolean isFast = meanLogLatency - logReference < LOG_FAST_RATIO;
     fastEvidence = Math.max(0, fastEvidence + (isFast ? 1 : -1));
@@ -159,6 +168,7 @@ public final class LatencyWeight {
     wasRaised = newWeight > weight;
     weight = Math.clamp(newWeight, GatewayWeight.LOWEST, GatewayWeight.FULL);
     sampleCount = 0;
+    slowSampleCount = 0;
     wasSlowWithoutLoad = false;
     slowEvidence = 0;
     fastEvidence = 0;

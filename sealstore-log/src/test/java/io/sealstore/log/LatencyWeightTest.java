@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LatencyWeightTest {
   /** With the tolerated delay of 2 ms, 118 ms are three times as much. */
@@ -30,6 +31,21 @@ class LatencyWeightTest {
 
     assertThat(sampleCount).isEqualTo(expectedSampleCount);
     assertThat(weight.getWeight()).isEqualTo(expectedWeight);
+  }
+
+  /** The reference is the smoothed latency of an equal node, as of its previous sample. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 500, 2000})
+  void keepsClientsWhenLatencyOfAllNodesRisesAtOnce(int latencyMillis) {
+    var other = new LatencyWeight();
+    for (int count = 0; count < 60; count++) {
+      boolean isOverloaded = count >= 20;
+      long latencyNanos = MILLISECONDS.toNanos(isOverloaded ? latencyMillis : 5);
+      weight.addSample(latencyNanos, other.getLatencyNanos(), false, isOverloaded);
+      other.addSample(latencyNanos, latencyNanos, false, isOverloaded);
+
+      assertThat(weight.getWeight()).isEqualTo(GatewayWeight.FULL);
+    }
   }
 
   /** Single probes take from a third to three times the median. */

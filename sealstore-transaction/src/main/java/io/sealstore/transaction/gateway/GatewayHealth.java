@@ -222,11 +222,13 @@ final class GatewayHealth {
               .mapToLong(GatewaySummary::medianLatencyNanos)
               .max()
               .orElse(latencyNanos);
+      // Every gateway has a backlog after an outage, and migrations would add handshakes to it.
+      boolean isSettled = environment.getNanoTime() - lastOutageNanos > Timing.SETTLING_TIME_NANOS;
       latencyWeight.addSample(
           latencyNanos + environment.measureSocketDelayNanos(),
           medianNanos,
           isClusterBusy(),
-          admission.isOverloaded());
+          isSettled && admission.isOverloaded());
     }
   }
 }
