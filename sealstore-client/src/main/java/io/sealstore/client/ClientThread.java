@@ -146,7 +146,15 @@ final class ClientThread implements ClientHost {
             ? GatewayWeight.findPrimaryWeight(pong.weights(), nodeId)
             : GatewayWeight.findWeight(pong.weights(), nodeId);
     return new Pong(
-        pong.requestId(), List.of(new GatewayWeight(NetworkHost.getConfiguredId(sender), weight)));
+        pong.requestId(),
+        List.of(new GatewayWeight(NetworkHost.getConfiguredId(sender), weight)),
+        pong.isCongested());
+  }
+
+  @Override
+  public boolean isSameCluster(String gatewayId, String otherGatewayId) {
+    return gatewayId.startsWith(ClientConfig.STANDBY_PREFIX)
+        == otherGatewayId.startsWith(ClientConfig.STANDBY_PREFIX);
   }
 
   @Override

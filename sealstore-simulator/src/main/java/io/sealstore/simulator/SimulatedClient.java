@@ -28,6 +28,7 @@ public final class SimulatedClient {
 
   private final String id;
   private final SimulatedProcess process;
+  private final ClientCore core;
   private final AsyncSealstoreClient api;
 
   SimulatedClient(Simulation simulation, Host host, List<String> gatewayIds, int gatewayIndex) {
@@ -57,7 +58,16 @@ public final class SimulatedClient {
             int weight =
                 GatewayWeight.findPrimaryWeight(
                     pong.weights(), gatewayId.replace(SimulatedNetwork.PEER_PREFIX, ""));
-            return new Pong(pong.requestId(), List.of(new GatewayWeight(gatewayId, weight)));
+            return new Pong(
+                pong.requestId(),
+                List.of(new GatewayWeight(gatewayId, weight)),
+                pong.isCongested());
+          }
+
+          @Override
+          public boolean isSameCluster(String gatewayId, String otherGatewayId) {
+            return gatewayId.startsWith(SimulatedNetwork.PEER_PREFIX)
+                == otherGatewayId.startsWith(SimulatedNetwork.PEER_PREFIX);
           }
 
           @Override
@@ -65,8 +75,13 @@ public final class SimulatedClient {
             process.runEvent(task);
           }
         };
-    var core = new ClientCore(process.getEnvironment(), clientHost, gatewayIds);
-    this.api = core.createClient(core.createChannel(gatewayIndex, null), DELETION_PAGE_SIZE);
+    this.core = new ClientCore(process.getEnvironment(), clientHost, gatewayIds);
+    this.api = createConnection(gatewayIndex);
+  }
+
+  /** Returns a further client of this process, with a connection of its own. */
+  public AsyncSealstoreClient createConnection(int gatewayIndex) {
+    return core.createClient(core.createChannel(gatewayIndex, null), DELETION_PAGE_SIZE);
   }
 
   public String getId() {

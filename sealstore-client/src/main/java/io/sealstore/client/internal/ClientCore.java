@@ -29,7 +29,9 @@ public final class ClientCore {
   public ClientCore(Environment environment, ClientHost host, List<String> gatewayIds) {
     var clock = new PauseAwareClock(environment, RequestDispatcher.TICK_NANOS);
     this.gateways = new GatewayRegistry(environment, host, clock, gatewayIds);
-    this.dispatcher = new RequestDispatcher(environment, host, clock);
+    this.dispatcher =
+        new RequestDispatcher(
+            environment, host, clock, gatewayId -> createChannel(0, gatewayId).createRequester());
     this.sessions = new SessionFactory(environment, dispatcher);
     environment.addShutdownHandler(() -> {
       dispatcher.close();

@@ -339,10 +339,19 @@ public sealed interface ClientMessage extends Message {
 
   /**
    * The weights of the gateways, as the sender knows them. It answers a {@link Ping}, and after a
-   * change it also precedes the next reply, with a {@code requestId} of 0.
+   * change it also precedes the next reply, with a {@code requestId} of 0. So it does while the
+   * sender {@code isCongested}, which asks the client to read at other gateways.
    */
   @WireId(11)
-  record Pong(long requestId, List<GatewayWeight> weights) implements ClientMessage {}
+  record Pong(
+      long requestId,
+      List<GatewayWeight> weights,
+      @Since(value = 6, isIgnorable = true) boolean isCongested)
+      implements ClientMessage {
+    public Pong(long requestId, List<GatewayWeight> weights) {
+      this(requestId, weights, /* isCongested= */ false);
+    }
+  }
 
   /**
    * A frame from the client is arriving, but slowly. Its pings wait behind that frame, so this

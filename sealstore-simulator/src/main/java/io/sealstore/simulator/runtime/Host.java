@@ -17,6 +17,7 @@ public final class Host {
   boolean isPoweredOn = true;
   boolean isPortBlocked;
   long congestionNanos;
+  long extraMessageCostNanos;
   long wallClockErrorMillis;
   String site = "";
   boolean isClient;
@@ -64,6 +65,11 @@ public final class Host {
   /** Delays each packet from or to this host by up to {@code delayNanos} more. */
   public void setCongestion(long delayNanos) {
     congestionNanos = delayNanos;
+  }
+
+  /** Adds {@code cost} to that of {@link SimulatedNetwork#setMessageCost} on this host. */
+  public void setExtraMessageCost(Duration cost) {
+    extraMessageCostNanos = cost.toNanos();
   }
 
   /**

@@ -141,7 +141,10 @@ public final class SimulatedProcess implements Scheduler, Network {
   }
 
   void chargeMessage() {
-    idleNanos = Math.max(idleNanos, simulation.getNanoTime()) + host.network.messageCostNanos;
+    idleNanos =
+        Math.max(idleNanos, simulation.getNanoTime())
+            + host.network.messageCostNanos
+            + host.extraMessageCostNanos;
   }
 
   private void runDelayedEvents() {

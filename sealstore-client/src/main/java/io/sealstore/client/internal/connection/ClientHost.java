@@ -30,6 +30,11 @@ public interface ClientHost {
     return pong;
   }
 
+  /** Returns false if the gateways belong to different clusters of a pair. */
+  default boolean isSameCluster(String gatewayId, String otherGatewayId) {
+    return true;
+  }
+
   /** Returns whether the last connection to {@code peer} ended because of its version. */
   default boolean hasUnsupportedVersion(Peer peer) {
     return false;

@@ -32,6 +32,9 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     /** The requests in flight are lost. */
     void handleConnectionLoss();
 
+    /** The current gateway has reported that it is congested. */
+    void handleCongestion();
+
     /** The current gateway has sent {@code overload}. */
     void handleOverload(Overload overload);
   }
@@ -151,6 +154,16 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     }
   }
 
+  /** Returns the gateways that can serve reads in place of the current one. */
+  public List<String> listOverflowGateways() {
+    return getSelector().listOverflowGateways(gatewayId);
+  }
+
+  /** Returns whether the connection has used its preferred gateway, and has lost or left it. */
+  public boolean hasLeftPreferredGateway() {
+    return !gatewayId.isEmpty() && (peer == null || !gatewayId.equals(preferredGatewayId));
+  }
+
   public boolean isCurrent(Peer other) {
     return other.equals(peer);
   }
@@ -242,6 +255,9 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   public void handlePong(Peer sender, Pong pong) {
     if (isCurrent(sender)) {
       recordActivity(registry.clock.getTickNanos());
+      if (pong.isCongested()) {
+        listener.handleCongestion();
+      }
       int previousWeight = getSelector().getWeight(gatewayId);
       getSelector().setWeights(pong.weights());
       if (isRacing(Cause.UNAVAILABILITY) && !getSelector().isUnavailable(gatewayId)) {

@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.connection;
 
 import io.sealstore.protocol.log.GatewayWeight;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -92,6 +93,20 @@ final class GatewaySelector {
         .takeWhile(id -> !id.equals(currentId))
         .filter(this::acceptsConnection)
         .toList();
+  }
+
+  /**
+   * Returns the other healthy gateways of the site. Those of the other cluster of a pair are left
+   * out, because an open connection to a former primary has not presented the new term (rule 19).
+   */
+  List<String> listOverflowGateways(String currentId) {
+    List<String> gatewayIds = new ArrayList<>();
+    for (String id : registry.getLocalGatewayIds()) {
+      if (!id.equals(currentId) && isHealthy(id) && registry.host.isSameCluster(id, currentId)) {
+        gatewayIds.add(id);
+      }
+    }
+    return gatewayIds;
   }
 
   private Comparator<String> createRanking() {

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * single client gets too few answers.
  */
 final class OverloadNotice {
+  /** A congested gateway repeats its report in each sample that has a reply. */
+  private static final long CONGESTION_VALIDITY_NANOS = 4 * LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS;
+
+  private long congestionExpiryNanos = Long.MIN_VALUE;
+
   /** Null once it has grown to all transactions. */
   private @Nullable Overload overload;
 
@@ -20,6 +25,14 @@ final class OverloadNotice {
     overload = newOverload;
     receivedNanos = nowNanos;
     expiryNanos = nowNanos + LoadTiming.MAX_CLIENT_ROUND_TRIP_NANOS;
+  }
+
+  void recordCongestion(long nowNanos) {
+    congestionExpiryNanos = nowNanos + CONGESTION_VALIDITY_NANOS;
+  }
+
+  boolean isCongested(long nowNanos) {
+    return nowNanos < congestionExpiryNanos;
   }
 
   boolean isValid(long nowNanos) {

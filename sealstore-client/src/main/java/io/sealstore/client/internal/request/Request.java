@@ -39,6 +39,10 @@ public abstract class Request {
 
   protected final Priority priority;
   final Requester requester;
+
+  /** Has the connection of the current copy: {@link #requester}, or an overflow route. */
+  private Requester route;
+
   final @Nullable String traceId;
   private long deadlineNanos;
   private State state = State.UNSENT;
@@ -55,6 +59,7 @@ public abstract class Request {
   private @Nullable Refusal lastRefusal;
   private long refusedPassedMillis;
   private boolean isThrottleable;
+  private boolean isFirstRead;
   private int commitBytes;
   private boolean hasUnansweredCopy;
 
@@ -69,6 +74,7 @@ public abstract class Request {
   private Request(
       Requester requester, Priority priority, @Nullable String traceId, long deadlineNanos) {
     this.requester = requester;
+    this.route = requester;
     this.traceId = traceId;
     this.priority = priority;
     this.deadlineNanos = deadlineNanos;
@@ -176,6 +182,28 @@ public abstract class Request {
     this.isThrottleable = isThrottleable;
   }
 
+  /** Returns whether the request starts an attempt, and so may use an overflow route. */
+  final boolean isFirstRead() {
+    return isFirstRead;
+  }
+
+  final void setFirstRead(boolean isFirstRead) {
+    this.isFirstRead = isFirstRead;
+  }
+
+  final Requester getRoute() {
+    return route;
+  }
+
+  /** The request must be {@link State#UNSENT}. */
+  final void setRoute(Requester newRoute) {
+    route = newRoute;
+  }
+
+  final boolean isOverflow() {
+    return !route.equals(requester);
+  }
+
   final int getSubmissionCount() {
     return submissionCount;
   }
@@ -215,17 +243,16 @@ public abstract class Request {
 
   /** Returns whether a copy is in flight on a connection that can still deliver its reply. */
   final boolean canReceiveReply() {
-    return recipient != null
-        && requester.connection.canReceiveReply(recipient, connectionGeneration);
+    return recipient != null && route.connection.canReceiveReply(recipient, connectionGeneration);
   }
 
   final boolean isInFlightToCurrentGateway() {
-    return recipient != null && requester.connection.isCurrent(recipient);
+    return recipient != null && route.connection.isCurrent(recipient);
   }
 
   /** Returns whether the copy in flight has waited for so long that it must be sent again. */
   final boolean checkLoss(long tickNanos) {
-    long startNanos = Math.max(sendTickNanos, requester.connection.getLastTransferTickNanos());
+    long startNanos = Math.max(sendTickNanos, route.connection.getLastTransferTickNanos());
     boolean isLost = tickNanos - startNanos >= RESEND_TIMEOUT.getDelayNanos(resendCount);
     resendCount += isLost ? 1 : 0;
     return isLost;
@@ -243,11 +270,11 @@ public abstract class Request {
   final void transitionToInFlight(Peer peer, long tickNanos, ClientMessage message) {
     leaveUnsent(State.IN_FLIGHT);
     recipient = peer;
-    connectionGeneration = requester.connection.getGeneration();
+    connectionGeneration = route.connection.getGeneration();
     sendTickNanos = tickNanos;
     lastRefusal = null;
-    if (isThrottleable) {
-      requester.throttle.addUnanswered(1);
+    if (isThrottleable || isOverflow()) {
+      route.throttle.addUnanswered(1);
     }
     commitBytes = Throttle.getCommitBytes(message);
     requester.throttle.addUnansweredCommitBytes(commitBytes);
@@ -259,8 +286,8 @@ public abstract class Request {
     } else if (state == State.IN_FLIGHT) {
       hasUnansweredCopy |= !isAnswered;
       recipient = null;
-      if (isThrottleable) {
-        requester.throttle.addUnanswered(-1);
+      if (isThrottleable || isOverflow()) {
+        route.throttle.addUnanswered(-1);
       }
       requester.throttle.addUnansweredCommitBytes(-commitBytes);
     }

@@ -29,6 +29,11 @@ public final class RequestChannel implements GatewayConnection.Listener {
     return throttle;
   }
 
+  /** Returns a requester that belongs to no client. */
+  public Requester createRequester() {
+    return new Requester(connection, throttle) {};
+  }
+
   /** Fails this channel's requests and closes its peers. Any thread may call this. */
   public void close() {
     dispatcher.closeConnection(connection);
@@ -43,6 +48,11 @@ public final class RequestChannel implements GatewayConnection.Listener {
   public void handleConnectionLoss() {
     throttle.changeGateway(new OverloadNotice());
     dispatcher.recordConnectionLoss();
+  }
+
+  @Override
+  public void handleCongestion() {
+    throttle.recordCongestion(dispatcher.readClock());
   }
 
   @Override

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 
 /**
  * Sends requests through their connection's {@link Throttle}, and pairs them with replies. While
@@ -55,6 +56,7 @@ public final class RequestDispatcher {
   private final PauseAwareClock clock;
   private final RequestTable table;
   private final EarlierCopies earlierCopies;
+  private final OverflowRoutes overflowRoutes;
 
   /** These fail after the requests, which explain a failure better. */
   private final RequestTable stageWaits;
@@ -69,12 +71,18 @@ public final class RequestDispatcher {
   private boolean hasNewConnectionLoss;
   private boolean isClosed;
 
-  public RequestDispatcher(Environment environment, ClientHost host, PauseAwareClock clock) {
+  /** {@code connectGateway} returns a new connection that prefers the gateway with the given id. */
+  public RequestDispatcher(
+      Environment environment,
+      ClientHost host,
+      PauseAwareClock clock,
+      Function<String, Requester> connectGateway) {
     this.environment = environment;
     this.host = host;
     this.clock = clock;
     this.table = new RequestTable(environment);
     this.earlierCopies = new EarlierCopies(table);
+    this.overflowRoutes = new OverflowRoutes(environment, this::getOverloadNotice, connectGateway);
     this.stageWaits = new RequestTable(environment);
     Metrics metrics = environment.getMetrics();
     resentRequests = metrics.getCounter("client_resent_requests", "Unanswered requests sent again");
@@ -132,6 +140,7 @@ public final class RequestDispatcher {
   /** Submits the read that starts an attempt, whose refusal wastes no earlier work. */
   public void submitFirstRead(Request request) {
     request.setThrottleable(request.priority != Priority.HIGH);
+    request.setFirstRead(true);
     submitRequest(request);
   }
 
@@ -220,8 +229,7 @@ public final class RequestDispatcher {
   }
 
   private void sendRequest(Request request) {
-    GatewayConnection connection = request.requester.connection;
-    if (isClosed || connection.isClosed()) {
+    if (isClosed || request.requester.connection.isClosed()) {
       request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
       return;
     }
@@ -234,9 +242,15 @@ public final class RequestDispatcher {
       request.handleFailure(Reason.SNAPSHOT_TOO_OLD, "the cluster was created anew or restored");
       return;
     }
+    request.setRoute(
+        request.isFirstRead()
+            ? overflowRoutes.selectRoute(request.requester, recentNanos)
+            : request.requester);
+    GatewayConnection connection = request.getRoute().connection;
     Peer peer = connection.getPeer(recentNanos);
-    Throttle throttle = request.requester.throttle;
-    boolean isHeldBack = request.isThrottleable() && holdBackRequest(request, throttle);
+    Throttle throttle = request.getRoute().throttle;
+    boolean isHeldBack =
+        request.isThrottleable() && !request.isOverflow() && holdBackRequest(request, throttle);
     // A report shares the packet of a request, unless the window lets none through.
     if (peer != null && (!isHeldBack || throttle.isWindowFull())) {
       throttle.reportBacklog(environment, peer, recentNanos);
@@ -320,19 +334,21 @@ public final class RequestDispatcher {
     request.transitionToUnsent(/* isAnswered= */ true);
     Requester requester = request.requester;
     Refusal refusal = reply instanceof Refusal refused ? refused : null;
-    requester.connection.countReply(sender, refusal == null);
+    GatewayConnection connection = request.getRoute().connection;
+    connection.countReply(sender, refusal == null);
+    request.getRoute().recordReply(refusal == null);
+    request.setFirstRead(request.isFirstRead() && refusal != null);
     // After a migration, the previous gateway's replies say nothing about the current one.
-    if (requester.connection.isCurrent(sender)) {
-      requester.connection.recordReply(
-          clock.getTickNanos(), request.getSendTickNanos(), refusal == null);
+    if (connection.isCurrent(sender)) {
+      connection.recordReply(clock.getTickNanos(), request.getSendTickNanos(), refusal == null);
       if (request.needsEveryStripe()
           && refusal != null
           && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
-        requester.connection.avoidGateway(recentNanos);
+        connection.avoidGateway(recentNanos);
       }
     }
     if (request.isThrottleable()) {
-      if (refusal == null) {
+      if (refusal == null && !request.isOverflow()) {
         requester.throttle.recordServedRequest(clock.getTickNanos() - request.getSendTickNanos());
       }
       request.setThrottleable(refusal != null && refusal.reason() == Refusal.Reason.OVERLOADED);
@@ -417,7 +433,7 @@ public final class RequestDispatcher {
     }
     if (request.canReceiveReply()) {
       // The connection also counts the silence of requests that expire before it would ping.
-      GatewayConnection connection = request.requester.connection;
+      GatewayConnection connection = request.getRoute().connection;
       long idleNanos = connection.checkHealth(clock.getTickNanos(), request.getSendTickNanos());
       // The connection may have migrated because the previous gateway cannot serve this request.
       boolean mustMove = request.needsEveryStripe() && !request.isInFlightToCurrentGateway();

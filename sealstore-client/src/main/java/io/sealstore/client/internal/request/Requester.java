@@ -26,6 +26,9 @@ public abstract class Requester {
     return LogIds.NONE;
   }
 
+  /** Receives the kind of each reply to a request that was sent on {@link #connection}. */
+  void recordReply(boolean isServed) {}
+
   void refillRetryBudget() {
     retryTokens = Math.min(retryTokens + 1, MAX_RETRY_TOKENS);
   }

@@ -82,6 +82,18 @@ public final class Throttle {
     notice.renew(overload, nowNanos);
   }
 
+  void recordCongestion(long nowNanos) {
+    notice.recordCongestion(nowNanos);
+  }
+
+  boolean isGatewayCongested(long nowNanos) {
+    return notice.isCongested(nowNanos);
+  }
+
+  int getUnansweredCount() {
+    return unansweredCount;
+  }
+
   /**
    * Returns whether further requests must wait in the client. Each first read can become a commit,
    * so the unanswered commits take their share of the same window.

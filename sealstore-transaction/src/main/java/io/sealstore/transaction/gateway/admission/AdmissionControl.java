@@ -215,9 +215,9 @@ public final class AdmissionControl {
     return load.requestCount > 0;
   }
 
-  /** Returns whether requests have recently been refused for their queueing delay. */
+  /** Returns whether a queue has recently exceeded the latency target, refused or not. */
   public boolean isOverloaded() {
-    return concurrency.getLimit() != ConcurrencyLimit.UNLIMITED;
+    return concurrency.hasStandingQueue();
   }
 
   /** Each client gets new weights in the packet of its next reply, or now if {@code isUrgent}. */
@@ -240,7 +240,8 @@ public final class AdmissionControl {
 
   public void sendWeights(ClientSession session, long requestId) {
     session.weights = weights;
-    session.client.send(new Pong(requestId, weights));
+    session.pongSample = sampleIndex;
+    session.client.send(new Pong(requestId, weights, concurrency.isCongested()));
   }
 
   public ClientSession getSession(Peer client) {
@@ -326,7 +327,7 @@ public final class AdmissionControl {
     }
     refusalCount.add(backlog.refusalCount());
     clientRefusalCount.add(backlog.refusalCount());
-    if (isOverloaded()) {
+    if (concurrency.hasLimit()) {
       concurrency.recordRefusals(backlog.refusalCount());
       if (backlog.wasWindowFull()) {
         sendOverloadNotice(session);
@@ -337,14 +338,15 @@ public final class AdmissionControl {
   /** A connection that is neither refused nor at its window gets none, so it is never throttled. */
   private void sendOverloadNotice(ClientSession session) {
     int sendPercent = concurrency.getSendPercent();
-    if (session.noticeSample != sampleIndex && (isOverloaded() || sendPercent < 100)) {
+    if (session.noticeSample != sampleIndex && (concurrency.hasLimit() || sendPercent < 100)) {
       session.noticeSample = sampleIndex;
       session.client.send(new Overload(0, sendPercent));
     }
   }
 
   private void sendChangedWeights(ClientSession session) {
-    if (!session.weights.equals(weights)) {
+    if (!session.weights.equals(weights)
+        || (concurrency.isCongested() && session.pongSample != sampleIndex)) {
       sendWeights(session, 0);
     }
     session.weights = weights; // The next comparison is then one of references.
@@ -373,7 +375,7 @@ public final class AdmissionControl {
   /** A connection below its share is admitted even if others have exceeded the limit. */
   private boolean exceedsCountLimit(
       Load total, Load own, Priority priority, boolean isContinuation) {
-    if (!isOverloaded()) {
+    if (!concurrency.hasLimit()) {
       return false;
     }
     long halves =

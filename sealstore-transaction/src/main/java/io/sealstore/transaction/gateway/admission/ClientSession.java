@@ -49,6 +49,9 @@ public final class ClientSession {
   /** The sample in which the client was last told of an overload. */
   long noticeSample = -1;
 
+  /** The sample in which the client was last sent the weights and the state of congestion. */
+  long pongSample = -1;
+
   /** The weights that the client has been sent. */
   List<GatewayWeight> weights = List.of();
 

@@ -41,7 +41,12 @@ final class ConcurrencyLimit {
   /** Bounds the reaction to a short interval in which nothing is admitted. */
   private static final double MIN_SHARE_FACTOR = 0.7;
 
+  /** The queue's multiple of the limit from which clients should read at other gateways. */
+  private static final double CONGESTION_FACTOR = 1.5;
+
   private final OverloadDetector detector = new OverloadDetector();
+  private final CompletionDeficit deficit = new CompletionDeficit();
+  private boolean isCongested;
   private double sendShare = 1;
   private long shareAgeNanos;
   private int newRequestCount;
@@ -60,6 +65,20 @@ final class ConcurrencyLimit {
   /** Returns the limit for new transactions of normal priority, or {@link #UNLIMITED}. */
   int getLimit() {
     return limit;
+  }
+
+  boolean hasLimit() {
+    return limit != UNLIMITED;
+  }
+
+  /** Returns whether the queue is long, or near the limit of an overload. */
+  boolean isCongested() {
+    return isCongested;
+  }
+
+  /** Returns whether a queue has recently stood, whether it was refused or not. */
+  boolean hasStandingQueue() {
+    return detector.hadStandingQueue();
   }
 
   void recordCompletion() {
@@ -93,11 +112,18 @@ final class ConcurrencyLimit {
    * @param stallNanos how long the log has left requests without any answer
    */
   void updateLimit(long elapsedNanos, int inFlightCount, long waitingCount, long stallNanos) {
+    if (inFlightCount > 2L * limit) {
+      // Nothing is admitted until the queue has drained. A share that fell meanwhile would keep
+      // the clients throttled for up to 750 ms afterwards.
+      admittedCount = Math.min(admittedCount + completionCount, newRequestCount);
+    }
     updateSendShare(elapsedNanos);
     int sampleCount = completionCount;
     completionCount = 0;
+    long queueCount = inFlightCount + waitingCount;
     if (stallNanos >= MIN_STALL_SAMPLES * elapsedNanos) {
       detector.recordStall();
+      deficit.addSample(elapsedNanos, sampleCount, queueCount, /* hasQueue= */ true);
       return;
     }
     double sampleRate = (double) sampleCount / elapsedNanos;
@@ -108,8 +134,14 @@ final class ConcurrencyLimit {
         Math.max(
             MIN_LIMIT,
             (int) (completionsPerNano * (BASE_DELAY_FACTOR * baseDelayNanos + TARGET_QUEUE_NANOS)));
-    detector.addSample(elapsedNanos, sampleCount, inFlightCount + waitingCount, targetCount);
+    deficit.addSample(elapsedNanos, sampleCount, queueCount, queueCount > targetCount);
+    detector.addSample(
+        elapsedNanos, sampleCount, queueCount, targetCount, deficit.getBacklogCount());
+    isCongested = queueCount > (detector.isOverloaded() ? 0.5 : CONGESTION_FACTOR) * targetCount;
     limit = detector.isOverloaded() ? targetCount : UNLIMITED;
+    if (hasLimit()) {
+      deficit.recordOverload();
+    }
   }
 
   /** Even a refusal costs CPU, so clients are asked to send little more than is admitted. */

@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.protocol.runtime.Timing;
 
 /**
- * Distinguishes an overload, which must be refused, from the backlog of a stall, which must drain,
- * and from a higher latency, which no refusal lowers. An overload starts when the work above one
- * latency target grows quickly or does not shrink, and ends when few requests are refused. See
- * journal/decisions/one-latency-target.md.
+ * Distinguishes an overload, which must be refused, from the backlog of a stall or a slowdown,
+ * which must drain, and from a higher latency, which no refusal lowers. An overload starts when the
+ * work above one latency target grows quickly or does not shrink, and ends when few requests are
+ * refused. See journal/decisions/one-latency-target.md.
  */
 final class OverloadDetector {
   /** A queue of less work is no overload, and one that has grown by as much is. */
@@ -23,6 +23,7 @@ final class OverloadDetector {
   private static final double TOLERATED_REFUSAL_SHARE = 0.1;
 
   private boolean isOverloaded;
+  private long standingQueueAgeNanos = PERIOD_NANOS;
   private double completionsPerNano;
   private long initialQueueCount;
   private long queueAgeNanos;
@@ -31,6 +32,11 @@ final class OverloadDetector {
 
   boolean isOverloaded() {
     return isOverloaded;
+  }
+
+  /** Unlike {@link #isOverloaded}, this includes the backlog of a slowdown. */
+  boolean hadStandingQueue() {
+    return isOverloaded || standingQueueAgeNanos < PERIOD_NANOS;
   }
 
   void recordRefusals(int count) {
@@ -45,13 +51,22 @@ final class OverloadDetector {
   /**
    * @param queueCount the unanswered requests at the end of the sample
    * @param unqueuedCount how many of them the path holds without a queue
+   * @param backlogCount how many of them a slowdown has left
    */
-  void addSample(long elapsedNanos, int completionCount, long queueCount, long unqueuedCount) {
+  void addSample(
+      long elapsedNanos,
+      int completionCount,
+      long queueCount,
+      long unqueuedCount,
+      long backlogCount) {
     completionsPerNano +=
         (completionCount - completionsPerNano * elapsedNanos)
             / Math.max(PERIOD_NANOS / 2.0, (double) elapsedNanos);
     refusalAgeNanos += elapsedNanos;
-    if (hasStandingQueue(elapsedNanos, queueCount > unqueuedCount ? queueCount : 0)
+    boolean isStanding =
+        hasStandingQueue(elapsedNanos, queueCount > unqueuedCount ? queueCount : 0);
+    standingQueueAgeNanos = isStanding ? 0 : standingQueueAgeNanos + elapsedNanos;
+    if ((isStanding && queueCount - backlogCount > completionsPerNano * TARGET_LATENCY_NANOS)
         || refusalCount > TOLERATED_REFUSAL_SHARE * completionsPerNano * PERIOD_NANOS) {
       startRecoveryPeriod(/* isOverloadedNow= */ true);
     } else if (refusalAgeNanos >= PERIOD_NANOS) {

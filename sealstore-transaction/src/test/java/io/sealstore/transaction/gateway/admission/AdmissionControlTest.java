@@ -23,6 +23,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admits requests to a modelled cluster that serves them in order, at a fixed rate. */
@@ -273,6 +274,80 @@ class AdmissionControlTest {
     assertThat(source.refusalCount).isZero();
   }
 
+  /** The previous test's slowdown is short enough to be queued. This one is refused. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 26, 28, 30, 32, 34, 38, 44, 50})
+  void stopsRefusingSoonAfterLongSlowdownWhateverTheUsualDelay(int usualDelayMillis) {
+    var source = new Source(NORMAL, 1);
+    runMillis(2000, source);
+    baseDelayMillis = usualDelayMillis;
+    source.requestsPerMilli = 80;
+    runMillis(12_000, source);
+    capacityPerMilli = 10;
+    runMillis(2000, source);
+    assertThat(network.getMetric("gateway", "gateway_delay_refusals_total")).isPositive();
+    capacityPerMilli = CAPACITY_PER_MILLI;
+    runMillis(2000, source);
+    runMillis(3000, source);
+    assertThat(source.refusalCount).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 250", "10, 500", "18, 2000"})
+  void queuesBacklogOfShortSlowdown(int slowCapacityPerMilli, int durationMillis) {
+    var source = startAtFourFifthsOfCapacity();
+
+    capacityPerMilli = slowCapacityPerMilli;
+    runMillis(durationMillis, source);
+    capacityPerMilli = 35;
+    runMillis(5000, source);
+
+    assertThat(network.getMetric("gateway", "gateway_refusals_total")).isZero();
+    assertThat(queue).hasSizeLessThan(ConcurrencyLimit.MIN_LIMIT);
+  }
+
+  @Test
+  void queuesBurstOfClientThatHasPaused() {
+    var source = startAtFourFifthsOfCapacity();
+
+    runMillis(400);
+    source.requestsPerMilli = 5 * 28;
+    runMillis(100, source);
+    source.requestsPerMilli = 28;
+    runMillis(3000, source);
+
+    assertThat(network.getMetric("gateway", "gateway_refusals_total")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {14, 24, 27})
+  void limitsDelayOfLastingSlowdown(int slowCapacityPerMilli) {
+    var source = startAtFourFifthsOfCapacity();
+    capacityPerMilli = slowCapacityPerMilli;
+
+    runMillis(15_000, source);
+    assertThat(maxDelayMillis).isLessThan(1500);
+
+    runMillis(5000, source);
+    assertThat(maxDelayMillis).isLessThan(300);
+  }
+
+  @Test
+  void keepsSendShareWhileBacklogOfOverloadDrains() {
+    var source = startAtFourFifthsOfCapacity();
+    capacityPerMilli = 14;
+
+    int sendPercent = 100;
+    for (int step = 0; step < 400; step++) {
+      source.requestsPerMilli = Math.ceilDiv(28 * sendPercent, 100);
+      runMillis(5, source);
+      sendPercent = source.pollNotice().map(Overload::sendPercent).orElse(sendPercent);
+    }
+
+    assertThat(queue).hasSizeGreaterThan(2 * ConcurrencyLimit.MIN_LIMIT);
+    assertThat(sendPercent).isBetween(40, 90);
+  }
+
   @Test
   void doesNotCountLongPollsAsDelay() {
     var polls = new Source(NORMAL, 10);
@@ -358,6 +433,13 @@ class AdmissionControlTest {
 
     assertThat(waitingCount).isLessThan(25);
     assertThat(source.pollNotice()).isEmpty();
+  }
+
+  private Source startAtFourFifthsOfCapacity() {
+    capacityPerMilli = 35;
+    var source = new Source(NORMAL, 28);
+    runMillis(3000, source);
+    return source;
   }
 
   /** Resets all measurements first. */
