@@ -43,8 +43,9 @@ class LogCapacityScenarioTest {
     SimulatedDirectory directory = cluster.getReplicas(0).getFirst().getDirectory();
     assertThat(sumFileBytes(directory)).isCloseTo(capacityBytes, withinPercentage(2));
 
-    for (int round = 0; round < 8; round++) {
-      commitRecords(RECORD_COUNT);
+    for (int index = 0; index < 8 * RECORD_COUNT; index++) {
+      client.commitRecord(index % RECORD_COUNT, RECORD_BYTES);
+      cluster.runFor(COMMIT_INTERVAL);
       assertThat(sumFileBytes(directory)).isCloseTo(capacityBytes, withinPercentage(6));
     }
   }

@@ -67,6 +67,10 @@ final class FilePool {
   private long quotaEndStep;
   private long stepCount;
   private long nextBlankNumber;
+  private long blankFileBytes = Long.MAX_VALUE;
+
+  /** The space of deleted stored files that neither a blank file nor a resize has taken yet. */
+  private long releasedBytes;
 
   FilePool(FileSettings settings) {
     this.settings = settings;
@@ -126,8 +130,24 @@ final class FilePool {
         || tryAllocateFile(directory, name, sizeBytes);
   }
 
+  /** Within a configured capacity, its space returns to the pool before others can take it. */
+  void deleteStoredFile(Directory directory, String name, long sizeBytes) throws IOException {
+    directory.deleteFile(name);
+    directory.sync();
+    releasedBytes += settings.hasCapacity() ? sizeBytes : 0;
+    for (; releasedBytes >= blankFileBytes && !isQuotaExhausted; releasedBytes -= blankFileBytes) {
+      String blankName = createBlankName();
+      if (directory.getFreeBytes() - blankFileBytes >= settings.reserveFileBytes()
+          && ReserveFiles.tryAllocateFile(directory, blankName, blankFileBytes)) {
+        sizesByName.put(blankName, blankFileBytes);
+      }
+    }
+  }
+
   /** Takes one step toward {@code target}. */
   Space resize(Directory directory, Target target) throws IOException {
+    blankFileBytes = target.fileBytes() - target.fileBytes() % settings.blockBytes();
+    releasedBytes = 0;
     boolean isRetryDue = stepCount++ % STEPS_AFTER_FAILURE == 0;
     if (isRetryDue || isQuotaExhausted || directory.getFreeBytes() < target.fileBytes()) {
       listFiles(directory);

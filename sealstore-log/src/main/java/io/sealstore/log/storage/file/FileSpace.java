@@ -64,8 +64,7 @@ final class FileSpace {
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> {
-          directory.deleteFile(name);
-          directory.sync();
+          pool.deleteStoredFile(directory, name, sizeBytes);
           return name;
         },
         _ -> {
