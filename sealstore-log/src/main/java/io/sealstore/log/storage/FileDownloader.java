@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
  * commits wait behind few bytes on the link and on the disk.
  */
 final class FileDownloader {
-  private static final int MAX_DOWNLOAD_COUNT = 2;
+  /** One file is received while another is written. */
+  static final int MAX_DOWNLOAD_COUNT = 2;
 
   private record Download(
       StoredFile file, PartialFile partialFile, RangeSource source, Consumer<Boolean> onEnd) {}
@@ -57,8 +58,8 @@ final class FileDownloader {
         });
   }
 
-  boolean canStart(StoredFile file) {
-    return downloadCount < MAX_DOWNLOAD_COUNT && !files.isBusy(file) && files.hasSpace(file);
+  boolean canStart(StoredFile file, int maxDownloadCount) {
+    return downloadCount < maxDownloadCount && !files.isBusy(file) && files.hasSpace(file);
   }
 
   /**

@@ -82,7 +82,8 @@ final class FileRepairer {
     context.health().unrepairableFileCount = retryNanosByFile.size();
     long nowNanos = environment.getNanoTime();
     for (StoredFile file : List.copyOf(missingFiles)) {
-      if (retryNanosByFile.getOrDefault(file, nowNanos) <= nowNanos && downloader.canStart(file)) {
+      if (retryNanosByFile.getOrDefault(file, nowNanos) <= nowNanos
+          && downloader.canStart(file, FileDownloader.MAX_DOWNLOAD_COUNT)) {
         downloader.startDownload(
             file,
             (position, sizeBytes, onBytes) -> reader.readRange(file, position, sizeBytes, onBytes),

@@ -11,6 +11,8 @@ import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,9 @@ final class UploadHandler {
   private final Map<StoredFile, Offer> offers = new LinkedHashMap<>();
 
   private final Map<Long, PendingRead> reads = new LinkedHashMap<>();
+
+  /** The sender of each running download. */
+  private final List<Peer> activeSenders = new ArrayList<>();
 
   UploadHandler(
       NodeContext context,
@@ -66,12 +71,18 @@ final class UploadHandler {
     }
     if (hasVerifiedCopy(file)) {
       confirmFile(sender, file);
-    } else if (downloader.canStart(file)) {
+    } else if (canStart(sender, file)) {
       offers.remove(file);
       startDownload(sender, file);
     } else if (!files.isBusy(file)) {
       offers.put(file, new Offer(sender, environment.getNanoTime()));
     }
+  }
+
+  /** A slow writer must not delay the files of others, so it cannot have all downloads. */
+  private boolean canStart(Peer sender, StoredFile file) {
+    return Collections.frequency(activeSenders, sender) < FileDownloader.MAX_DOWNLOAD_COUNT
+        && downloader.canStart(file, FileDownloader.MAX_DOWNLOAD_COUNT + 1);
   }
 
   private boolean isAcceptable(StoredFile file) {
@@ -90,6 +101,7 @@ final class UploadHandler {
   }
 
   private void startDownload(Peer sender, StoredFile file) {
+    activeSenders.add(sender);
     downloader.startDownload(
         file,
         (position, sizeBytes, onBytes) -> {
@@ -100,6 +112,7 @@ final class UploadHandler {
           sender.send(request);
         },
         isDurable -> {
+          activeSenders.remove(sender);
           if (isDurable) {
             confirmFile(sender, file);
           }
@@ -110,7 +123,7 @@ final class UploadHandler {
   private void startNextDownload() {
     offers.keySet().removeIf(file -> !isAcceptable(file) || hasVerifiedCopy(file));
     offers.entrySet().stream()
-        .filter(offer -> downloader.canStart(offer.getKey()))
+        .filter(offer -> canStart(offer.getValue().sender(), offer.getKey()))
         .findFirst()
         .ifPresent(offer -> handleOffer(offer.getValue().sender(), offer.getKey()));
   }

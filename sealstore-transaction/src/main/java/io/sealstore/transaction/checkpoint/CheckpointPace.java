@@ -15,6 +15,14 @@ record CheckpointPace(
   /** The intervals after its start at which a checkpoint should be complete. */
   static final double DEADLINE_INTERVALS = 0.95;
 
+  /**
+   * The rewrites of slices cost a fixed share of the data in each interval. So a restart replays
+   * this share of a full checkpoint's size, within {@code maxReplayBytes} and a third of it.
+   */
+  private static final double REPLAYED_CHECKPOINT_SHARE = 0.2;
+
+  private static final double MIN_REPLAY_SHARE = 1 / 3.0;
+
   /** The rest of the capacity covers late checkpoints, their files and the trim's granularity. */
   private static final double PLANNED_CAPACITY_SHARE = 0.45;
 
@@ -24,13 +32,25 @@ record CheckpointPace(
   /** A point in the log: an offset, and the total size of the batches through it. */
   record LogPoint(long offset, long logBytes) {}
 
-  /** {@code checkpointBytes} is the size of a full checkpoint before compression. */
+  /**
+   * @param checkpointBytes the size of a full checkpoint before compression
+   * @param hasEvictedRecords selects the longest interval, because each lookup reads every layer,
+   *     and each rewrite loads its slice
+   */
   static CheckpointPace create(
-      CheckpointSettings settings, long checkpointBytes, DiskBudget budget, SharedHistory history) {
-
+      CheckpointSettings settings,
+      long checkpointBytes,
+      boolean hasEvictedRecords,
+      DiskBudget budget,
+      SharedHistory history) {
+    double maxBytes = (double) settings.maxReplayBytes();
+    double replayBytes =
+        hasEvictedRecords
+            ? maxBytes
+            : Math.clamp(
+                REPLAYED_CHECKPOINT_SHARE * checkpointBytes, MIN_REPLAY_SHARE * maxBytes, maxBytes);
     // Small data is cheap to checkpoint, so its restart need not replay as much.
-    double logBytes =
-        Math.min(settings.maxReplayBytes() / (1 + DEADLINE_INTERVALS), 2.0 * checkpointBytes);
+    double logBytes = Math.min(replayBytes / (1 + DEADLINE_INTERVALS), 2.0 * checkpointBytes);
     double diskBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes() / (1 + DEADLINE_INTERVALS);
     return new CheckpointPace(
         Math.max(logBytes, (double) settings.minLogBytes()),

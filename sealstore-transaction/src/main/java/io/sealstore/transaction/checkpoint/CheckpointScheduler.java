@@ -21,8 +21,10 @@ import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import io.sealstore.transaction.checkpoint.CheckpointWriter.Phase;
 import io.sealstore.transaction.checkpoint.SlicePlanner.Slice;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.store.ChangeCursor;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -36,11 +38,19 @@ final class CheckpointScheduler {
   /** A replica that lags by more offsets would write a file that is already old. */
   private static final int MAX_LAG = 4096;
 
-  /** One is copied while the others are audited and uploaded. */
+  /** One is copied while the others are audited and uploaded. Small files do not count. */
   private static final int MAX_WRITER_COUNT = 3;
 
   /** A takeover waits longer by the time to write and upload the tables at 20 MB/s. */
   private static final long TAKEOVER_NANOS_PER_BYTE = 50;
+
+  /** Or at 100 MB/s, once the log has grown by {@link #LATE_TABLES_INTERVALS} meanwhile. */
+  private static final long LATE_TAKEOVER_NANOS_PER_BYTE = 10;
+
+  private static final double LATE_TABLES_INTERVALS = 0.5;
+
+  /** A replica is slow if it is behind the pace and this reader by this part of its share. */
+  private static final double MAX_SHARE_LAG = 0.25;
 
   /** Bounds the burst after a stall. */
   private static final int MAX_CREDIT_STEPS = 16;
@@ -50,7 +60,7 @@ final class CheckpointScheduler {
     final BucketRange buckets;
 
     /** The readers that come before this one. */
-    final List<String> predecessorIds;
+    List<String> predecessorIds;
 
     final int rank;
 
@@ -58,6 +68,9 @@ final class CheckpointScheduler {
     long dueNanos;
 
     boolean isTakenOver;
+
+    /** Whether this reader writes slices without a wait, until the next tables. */
+    boolean hasSlowOwner;
 
     Share(BucketRange buckets, List<Topology.Node> predecessors, long nowNanos) {
       this.buckets = buckets;
@@ -94,6 +107,13 @@ final class CheckpointScheduler {
   private CheckpointPace pace;
   private long checkpointBytes;
   private long requestOffset;
+  private long replayBytes;
+
+  /** The last point at which no tables were due. */
+  private LogPoint tablesDuePoint = new LogPoint(0, 0);
+
+  /** That of the newest tables' manifest. */
+  private LogPoint slicesDuePoint = new LogPoint(0, 0);
 
   /** The records that this reader has yet to examine for the current checkpoint. */
   private double dueBytes;
@@ -128,7 +148,7 @@ final class CheckpointScheduler {
     this.publisher = new FilePublisher(context, appender);
     this.discards = new ConfirmingAppender(appender);
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
-    this.pace = createPace();
+    this.pace = createPace(/* hasEvictedRecords= */ false);
     Metrics metrics = environment.getMetrics();
     this.startCounter = metrics.getCounter("checkpoint_starts", "Slices and tables started");
     this.takeoverCounter =
@@ -143,6 +163,10 @@ final class CheckpointScheduler {
         "checkpoint_interval_bytes",
         "Growth of the log between two checkpoints",
         () -> (long) Math.min(pace.intervalLogBytes(), pace.intervalDiskBytes()));
+    metrics.setGauge(
+        "checkpoint_replay_bytes",
+        "Log that a restart of this shard would replay",
+        () -> replayBytes);
     createShares();
     context.topologies().addListener(this::createShares);
   }
@@ -159,6 +183,7 @@ final class CheckpointScheduler {
   void handleManifest(long offset, FileManifest manifest) {
     BucketRange covered = manifest.header().buckets();
     boolean isOwn = false;
+    boolean hasLost = false;
     for (CheckpointWriter writer : List.copyOf(writers)) {
       if (catalog.supersedes(writer.getPlan())) {
         boolean isPublished =
@@ -166,12 +191,18 @@ final class CheckpointScheduler {
                 && writer.getBuckets().equals(covered)
                 && writer.getPlan().header().startOffset() == manifest.header().startOffset();
         isOwn |= isPublished;
+        hasLost |= !isPublished;
         abandonCounter.add(isPublished ? 0 : 1);
         removeWriter(writer);
       }
     }
-    if (manifest.holdsTables()) {
+    if (catalog.getNewestTables().offset() == offset) {
       creditBytes = 0; // What a late checkpoint has left would start the next one with a burst.
+      shares.forEach(share -> share.hasSlowOwner = false);
+      slicesDuePoint = getAppliedPoint();
+      reorderTableWriters(isOwn, hasLost);
+      // Every slice of this generation starts later, and is the base of the next one's.
+      ChangeCursor.addMark(currentState.get().store(), Position.getSnapshotAt(offset));
     }
     for (Share share : shares) {
       if (manifest.holdsTables() || (!isOwn && share.buckets.overlaps(covered))) {
@@ -198,7 +229,8 @@ final class CheckpointScheduler {
     // A reader that is catching up would report the size of an old state.
     context.health().checkpointBytes = context.health().isReaderServing ? 1 + shardBytes : 0;
     checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
-    pace = createPace();
+    pace = createPace(currentState.get().coldPartitions().getPartitionCount() > 0);
+    replayBytes = now.logBytes() - catalog.getBase(buckets).getStart().logBytes();
     context.health().slowdownPercent =
         (catalog.isComplete() && !needsTables(now)) || diskPressure.isFull()
             ? 0
@@ -206,13 +238,7 @@ final class CheckpointScheduler {
                 pace.computeSlowdownPercent(catalog.getBase(BucketRange.ALL).getStart(), now),
                 currentEvictor.get().computeSlowdownPercent());
     boolean canWrite = canWrite(now);
-    Share tables = shares.getFirst();
-    // The readers before this one may have more memory, and so no reason to write the tables.
-    long tableBytes =
-        currentEvictor.get().isUrgent() ? 0 : currentState.get().replayer().getRowBytes();
-    if (updateTurn(tables, canWrite && needsTables(now), tableBytes) && writers.isEmpty()) {
-      startTables(tables, now);
-    }
+    checkTables(now, canWrite);
     checkSlices(now, canWrite);
   }
 
@@ -226,10 +252,27 @@ final class CheckpointScheduler {
     discards.cancelAppends();
   }
 
-  private CheckpointPace createPace() {
+  /**
+   * The reader that wrote the last tables comes first for the next, so a slow reader delays only
+   * one checkpoint. The first reader waits for the second after it has lost to another writer.
+   */
+  private void reorderTableWriters(boolean isOwn, boolean hasLost) {
+    Share share = shares.getFirst();
+    List<String> readerIds = listReaders().stream().map(Topology.Node::id).toList();
+    if (isOwn) {
+      share.predecessorIds = List.of();
+    } else if (share.rank > 0) {
+      share.predecessorIds = readerIds.subList(0, share.rank);
+    } else if (hasLost) {
+      share.predecessorIds = readerIds.stream().skip(1).limit(1).toList();
+    }
+  }
+
+  private CheckpointPace createPace(boolean hasEvictedRecords) {
     return CheckpointPace.create(
         settings,
         checkpointBytes,
+        hasEvictedRecords,
         diskPressure.getBudget(),
         context.layouts().getLayout().getReplication().history());
   }
@@ -267,17 +310,38 @@ final class CheckpointScheduler {
         || (hasGrown && currentEvictor.get().needsCheckpoint(grownBytes));
   }
 
+  private void checkTables(LogPoint now, boolean canWrite) {
+    Share share = shares.getFirst();
+    boolean isDue = canWrite && needsTables(now);
+    if (!isDue) {
+      tablesDuePoint = now;
+    }
+    // The readers before this one may have more memory, and so no reason to write the tables.
+    long tableBytes =
+        currentEvictor.get().isUrgent() ? 0 : currentState.get().replayer().getRowBytes();
+    boolean isLate = pace.countIntervals(tablesDuePoint, now) >= LATE_TABLES_INTERVALS;
+    long writeNanos =
+        tableBytes * (isLate ? LATE_TAKEOVER_NANOS_PER_BYTE : TAKEOVER_NANOS_PER_BYTE);
+    if (updateTurn(share, isDue, writeNanos) && writers.isEmpty()) {
+      startTables(share, now);
+    }
+  }
+
   /** Returns whether this reader should write the next file of {@code share}. */
-  private boolean updateTurn(Share share, boolean isDue, long expectedBytes) {
+  private boolean updateTurn(Share share, boolean isDue, long writeNanos) {
     long nowNanos = environment.getNanoTime();
     if (!isDue) {
       share.dueNanos = nowNanos;
     }
     long delayNanos =
-        countActivePredecessors(share)
-            * (settings.takeoverDelayNanos() + expectedBytes * TAKEOVER_NANOS_PER_BYTE);
+        countAwaitedPredecessors(share) * (settings.takeoverDelayNanos() + writeNanos);
     share.isTakenOver = isDue && (share.isTakenOver || nowNanos - share.dueNanos >= delayNanos);
     return share.isTakenOver;
+  }
+
+  /** Two writers may duplicate a file, for which full disks have no space. */
+  private long countAwaitedPredecessors(Share share) {
+    return share.hasSlowOwner && !diskPressure.isFull() ? 0 : countActivePredecessors(share);
   }
 
   /** Waiting for a reader that cannot write would lengthen the log that it has to replay. */
@@ -304,44 +368,67 @@ final class CheckpointScheduler {
 
   /** A reader writes its own share first. It takes over another from the opposite end. */
   private void checkSlices(LogPoint now, boolean canWrite) {
-    CheckpointedState state = currentState.get();
     dueBytes = 0;
     for (Share share : shares.subList(1, shares.size())) {
       List<CheckpointCatalog.Source> sources =
           canWrite ? catalog.listDueSources(share.buckets) : List.of();
-      // The owner is slow rather than down if it keeps the same pace as this reader.
-      boolean isWaiting = countActivePredecessors(share) > 0 && !share.isTakenOver && dueBytes > 0;
-      if (!updateTurn(share, !sources.isEmpty(), /* expectedBytes= */ 0) || isWaiting) {
+      long shareDueBytes =
+          sources.stream()
+              .mapToLong(source -> currentState.get().estimateRecordBytes(source.buckets()))
+              .sum();
+      if (!sources.isEmpty() && countAwaitedPredecessors(share) == 1) {
+        share.hasSlowOwner = isOwnerSlow(share, shareDueBytes, now);
+      }
+      // The owner is not down if it keeps the same pace as this reader.
+      boolean isWaiting = countAwaitedPredecessors(share) > 0 && !share.isTakenOver && dueBytes > 0;
+      if (!updateTurn(share, !sources.isEmpty(), /* writeNanos= */ 0) || isWaiting) {
         share.isTakenOver = false;
         continue;
       }
-      dueBytes +=
-          1 + sources.stream().mapToLong(each -> state.estimateRecordBytes(each.buckets())).sum();
+      dueBytes += 1 + shareDueBytes;
       if (canAddWriter()) {
-        List<Slice> slices =
-            new SlicePlanner(
-                    settings,
-                    catalog,
-                    state,
-                    buckets,
-                    currentEvictor.get().getMaxSliceBytes(),
-                    isLimitedByDisks(),
-                    diskPressure.isFull())
-                .listSlices(share.buckets);
-        (share.rank % 2 == 0 ? slices : slices.reversed())
-            .stream()
-                .filter(slice ->
-                    writers.stream().noneMatch(each -> each.getBuckets().overlaps(slice.buckets())))
-                .findFirst()
-                .ifPresent(slice -> startSlice(share, slice, now));
+        createPlanner().listSlices(share.buckets, /* isDescending= */ share.rank % 2 == 1).stream()
+            .filter(slice ->
+                writers.stream().noneMatch(each -> each.getBuckets().overlaps(slice.buckets())))
+            .findFirst()
+            .ifPresent(slice -> startSlice(share, slice, now));
       }
     }
   }
 
+  /** It must also have more slices left than it may be writing. */
+  private boolean isOwnerSlow(Share share, long shareDueBytes, LogPoint now) {
+    long shareBytes = currentState.get().estimateRecordBytes(share.buckets);
+    double remainingIntervals = countRemainingIntervals(now);
+    double pacedBytes =
+        remainingIntervals > 0
+            ? shareBytes * remainingIntervals / countRemainingIntervals(slicesDuePoint)
+            : 0;
+    return shareDueBytes > Math.max(pacedBytes, dueBytes) + MAX_SHARE_LAG * shareBytes
+        && createPlanner().listSlices(share.buckets, /* isDescending= */ false).size()
+            > MAX_WRITER_COUNT;
+  }
+
+  private SlicePlanner createPlanner() {
+    return new SlicePlanner(
+        settings,
+        catalog,
+        currentState.get(),
+        buckets,
+        currentEvictor.get().getMaxSliceBytes(),
+        isLimitedByDisks(),
+        diskPressure.isFull());
+  }
+
   /** Only a complete checkpoint frees an abandoned upload, so full disks risk one at a time. */
   private boolean canAddWriter() {
-    return writers.size() < (diskPressure.isFull() ? 1 : MAX_WRITER_COUNT)
-        && writers.stream().noneMatch(writer -> writer.getPhase() == Phase.COPYING);
+    if (diskPressure.isFull()) {
+      return writers.isEmpty();
+    }
+    return writers.stream().noneMatch(writer -> writer.getPhase() == Phase.COPYING)
+        && (writers.size() < MAX_WRITER_COUNT
+            || writers.stream().mapToLong(CheckpointWriter::getFileBytes).sum()
+                < createPlanner().getMaxSliceBytes());
   }
 
   private void startSlice(Share share, Slice slice, LogPoint now) {
@@ -417,9 +504,7 @@ final class CheckpointScheduler {
   private boolean addCredit() {
     long nowNanos = environment.getNanoTime();
     LogPoint now = getAppliedPoint();
-    double remainingIntervals =
-        CheckpointPace.DEADLINE_INTERVALS
-            - pace.countIntervals(catalog.getNewestTables().getStart(), now);
+    double remainingIntervals = countRemainingIntervals(now);
     boolean isAwaited = currentEvictor.get().isUrgent() || diskPressure.getSlowdownPercent() > 0;
     boolean isPaced = remainingIntervals > 0 && !isUrgent() && !isAwaited;
     if (!isPaced) {
@@ -435,6 +520,11 @@ final class CheckpointScheduler {
     creditedNanos = nowNanos;
     creditedPoint = now;
     return isPaced;
+  }
+
+  private double countRemainingIntervals(LogPoint point) {
+    return CheckpointPace.DEADLINE_INTERVALS
+        - pace.countIntervals(catalog.getNewestTables().getStart(), point);
   }
 
   /** Digests are cumulative, so those after the last copy cover a whole file. */
@@ -463,10 +553,19 @@ final class CheckpointScheduler {
     return new LogPoint(tailer.getNextOffset() - 1, currentState.get().replayer().getLogBytes());
   }
 
+  /**
+   * The replicas of a shard audit each other, so the second reader knows if the first is silent.
+   */
+  private List<Topology.Node> listReaders() {
+    return context.getTopology().getNodes(Role.READER).stream()
+        .sorted(Comparator.comparingInt(Topology.Node::shard))
+        .toList();
+  }
+
   private void createShares() {
     shares.clear();
     long nowNanos = environment.getNanoTime();
-    List<Topology.Node> readers = context.getTopology().getNodes(Role.READER);
+    List<Topology.Node> readers = listReaders();
     Topology.Node self = context.getTopology().getNode(environment.getSelf().nodeId());
     shares.add(new Share(BucketRange.NONE, readers.subList(0, readers.indexOf(self)), nowNanos));
     List<Topology.Node> replicas =

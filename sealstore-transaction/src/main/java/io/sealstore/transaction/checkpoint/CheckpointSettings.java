@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * @param minLogBytes the least growth of the log between two checkpoints, unless the disks are too
  *     small for it
- * @param maxReplayBytes the most log that a restart replays
+ * @param maxReplayBytes the most log that a restart replays with large data. See {@link
+ *     CheckpointPace}.
  * @param stepBytes the records that one step copies or loads. Reads run between the steps.
  * @param minBytesPerSecond the pace at which a reader examines its records while the log is idle
  * @param takeoverDelayNanos how long each replica waits for a manifest of the one before it
@@ -21,7 +22,7 @@ public record CheckpointSettings(
     long minBytesPerSecond,
     long takeoverDelayNanos,
     long minTrimDelayNanos) {
-  /** See journal/decisions/checkpoint-files.md. */
+  /** See journal/decisions/replay-distance.md. */
   public static final CheckpointSettings DEFAULT =
       new CheckpointSettings(
           256 << 20, 3_700_000_000L, 256 << 10, 16 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));

@@ -79,6 +79,11 @@ final class CheckpointWriter {
     return phase;
   }
 
+  /** Returns 0 until the file is finished. */
+  long getFileBytes() {
+    return upload == null ? 0 : upload.sizeBytes();
+  }
+
   FileCopy getCopy() {
     return copy;
   }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.log.OnDemandTimer;
@@ -15,6 +16,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.store.ChangeCursor;
 import io.sealstore.transaction.store.ColdPartitions;
 import io.sealstore.transaction.store.PartialStore;
 import java.util.Objects;
@@ -316,6 +318,8 @@ public final class Checkpoints implements PartitionSource {
     plan = RestorePlan.create(catalog, buckets);
     restoreCounter.add(plan.sources().isEmpty() ? 0 : 1);
     plan.skipIncludedMutations(getState().store());
+    ChangeCursor.addMark(
+        getState().store(), Position.getSnapshotAt(plan.tables().getStartOffset()));
     if (!new ChunkLoader(pipeline, getState().replayer(), getState().store()).startLoading(plan)) {
       loadFiles();
     }

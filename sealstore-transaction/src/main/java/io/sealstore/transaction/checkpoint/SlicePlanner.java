@@ -6,6 +6,7 @@ import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.store.ChangeCursor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Divides the buckets that the current checkpoint lacks into slices, and chooses their layers. */
@@ -56,13 +57,20 @@ final class SlicePlanner {
                 state.estimateRecordBytes(shard) / MIN_SLICES_PER_SHARD));
   }
 
-  /** Returns the due slices of {@code range} in ascending order. */
-  List<Slice> listSlices(BucketRange range) {
+  long getMaxSliceBytes() {
+    return maxSliceBytes;
+  }
+
+  /**
+   * Returns the due slices of {@code range} by bucket, but the full ones first, which take longest.
+   */
+  List<Slice> listSlices(BucketRange range, boolean isDescending) {
     List<Slice> slices = new ArrayList<>();
     for (Source source : catalog.listDueSources(range)) {
       addSlices(source.buckets(), source, slices);
     }
-    return slices;
+    return (isDescending ? slices.reversed() : slices)
+        .stream().sorted(Comparator.comparing(slice -> !slice.baseLayers().isEmpty())).toList();
   }
 
   private void addSlices(BucketRange buckets, Source source, List<Slice> slices) {

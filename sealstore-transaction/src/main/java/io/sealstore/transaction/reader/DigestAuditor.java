@@ -45,7 +45,7 @@ final class DigestAuditor implements StateAuditor {
   private final Counter divergenceCounter;
   private final Map<Peer, StateDigests> replies = new LinkedHashMap<>();
 
-  /** The readers that left a whole round unanswered, and have sent no reply since. */
+  /** The readers that left a whole round unanswered, and have since sent no reply in time. */
   private final Set<String> silentIds = new HashSet<>();
 
   private @Nullable StateDigests ownDigests;
@@ -153,8 +153,11 @@ final class DigestAuditor implements StateAuditor {
   }
 
   private void handleReply(Peer sender, DigestReply reply) {
+    if (reply.requestId() != requestId) {
+      return;
+    }
     silentIds.removeIf(peerId -> environment.getPeer(peerId).equals(sender));
-    if (ownDigests != null && reply.requestId() == requestId) {
+    if (ownDigests != null) {
       replies.put(sender, reply.digests());
       if (reply.digests().equals(ownDigests)) {
         confirmAudit();

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Yields, in key order, what an earlier copy of some buckets lacks: each record that was written
  * after the base snapshot, and a tombstone for each absent key that was deleted after it. Writes
- * continue meanwhile. It verifies every record in memory, also the unchanged ones. The earlier copy
- * has the evicted ones.
+ * continue meanwhile. Of a record that precedes the store's {@linkplain #addMark mark} it reads
+ * only the header. The earlier copy has the evicted ones.
  */
 public final class ChangeCursor {
   /** The base of a copy of all records, which needs no tombstones. */
@@ -33,10 +33,18 @@ public final class ChangeCursor {
 
   ChangeCursor(RecordStore store, BucketRange buckets, DeletedKeys deletedKeys, long baseSnapshot) {
     this.store = store;
-    this.cursor = new VerifyingCursor(store, buckets, /* skipsEvicted= */ baseSnapshot != NO_BASE);
+    this.cursor = new VerifyingCursor(store, buckets, baseSnapshot);
     this.deletedKeys = deletedKeys;
     this.baseSnapshot = baseSnapshot;
     this.bucket = buckets.from();
+  }
+
+  /**
+   * Lets the cursors whose base is at or above {@code snapshot} skip the records up to it. A store
+   * keeps its last two marks, and ignores one that is below a version that it has stored.
+   */
+  public static void addMark(RecordStore store, long snapshot) {
+    store.submitTask(() -> store.getTotals().addMark(snapshot));
   }
 
   /**
@@ -78,9 +86,9 @@ public final class ChangeCursor {
     return hasMore;
   }
 
-  /** Returns the size of the keys and values that have been examined. */
+  /** Returns the size of the keys and values that have been examined or skipped. */
   public long getVisitedBytes() {
-    return visitedBytes;
+    return visitedBytes + cursor.getSkippedBytes();
   }
 
   /** Returns whether deleted keys were dropped meanwhile, so that the copy is unusable. */

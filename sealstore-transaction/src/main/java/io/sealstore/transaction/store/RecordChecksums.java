@@ -20,7 +20,11 @@ final class RecordChecksums {
 
   /** Follows all other writes of {@code block}. */
   static void writeChecksums(long block, KeySlice key, long valueHash) {
-    Records.setChecksums(block, hashHeader(block, key) << Character.SIZE | (char) valueHash);
+    Records.setChecksums(block, computeChecksums(block, key, valueHash));
+  }
+
+  static boolean matchesChecksums(long block, KeySlice key, long valueHash) {
+    return Records.getChecksums(block) == computeChecksums(block, key, valueHash);
   }
 
   /** Verifies a record, tombstone or partition header of an index, with its own key. */
@@ -59,6 +63,10 @@ final class RecordChecksums {
       throw new CorruptRecordException("value", Records.getVersion(version));
     }
     return valueHash;
+  }
+
+  private static int computeChecksums(long block, KeySlice key, long valueHash) {
+    return hashHeader(block, key) << Character.SIZE | (char) valueHash;
   }
 
   /** The undo log's copy of a tombstone has neither a value size nor an expiry time. */

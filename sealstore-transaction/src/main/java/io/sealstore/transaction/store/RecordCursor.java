@@ -22,11 +22,15 @@ public final class RecordCursor {
 
   private static final int HEAD_BATCH_SIZE = 32;
 
+  /** Skipping this many records takes about as long as visiting one. */
+  private static final int SKIPS_PER_VISIT = 16;
+
   private static final Comparator<Head> HEAD_ORDER =
       Comparator.comparing(Head::key, KeySlice::comparePartition)
           .thenComparing(head -> RecordIndex.isPartitionHeader(head.block()));
 
   private final RecordStore store;
+  private final ReadCost cost;
   private final long lastHash;
   private final SnapshotView view;
   private final @Nullable Key table;
@@ -37,6 +41,9 @@ public final class RecordCursor {
   private long visitedValueHash;
   private int remainingVisitCount;
   private boolean isFinished;
+  private long maxSkippedVersion;
+  private long skippedCount;
+  private long skippedBytes;
 
   /** Partitions with a lower hash have been visited. */
   private long nextHash;
@@ -52,6 +59,7 @@ public final class RecordCursor {
       boolean includesExpired,
       byte[] resumeToken) {
     this.store = store;
+    this.cost = store.getReadCost();
     this.view = store.openView(snapshot, Validity.NO_PIN);
     this.table = table;
     this.includesExpired = includesExpired;
@@ -92,6 +100,16 @@ public final class RecordCursor {
   /** Returns the position before the first record of {@code bucket}. */
   public static byte[] createResumeToken(int bucket) {
     return ByteBuffer.allocate(Long.BYTES).putLong(BucketRange.getFirstHash(bucket)).array();
+  }
+
+  /** Omits the records with a version up to {@code version}, and does not verify them. */
+  void skipVersionsThrough(long version) {
+    maxSkippedVersion = version;
+  }
+
+  /** Returns about the size of the keys and values of those records. */
+  long getSkippedBytes() {
+    return skippedBytes;
   }
 
   /** Returns the key of the record that the visitor is given. */
@@ -171,6 +189,9 @@ public final class RecordCursor {
   private List<Head> sortRemainingHeads() {
     List<Head> heads = new ArrayList<>(blocks.size);
     for (int index = 0; index < blocks.size; index++) {
+      if (trySkipRecord(blocks.values[index], /* prefixSize= */ 0)) {
+        continue;
+      }
       KeySlice key = new KeySlice().wrapRecord(blocks.values[index]);
       RecordChecksums.verifyHeader(blocks.values[index], key);
       if (Long.compareUnsigned(key.partitionHash, nextHash) >= 0
@@ -201,14 +222,25 @@ public final class RecordCursor {
                 view.getSnapshot(),
                 record ->
                     (start != null && start.compareSortKey(record) >= 0)
-                        || visitRecord(record, bucket, visitor));
+                        || (trySkipRecord(record, head.key().prefixSize)
+                            ? continueAfter(record, remainingVisitCount > 0)
+                            : visitRecord(record, bucket, visitor)));
   }
 
-  /** Returns whether to continue, and otherwise saves the position. */
+  private boolean trySkipRecord(long block, int prefixSize) {
+    long version = Records.getVersion(block);
+    if (version <= 0 || version > maxSkippedVersion) { // That of a partition's header is negative.
+      return false;
+    }
+    skippedBytes += prefixSize + Records.getKeySize(block) + Records.getValueSize(block);
+    remainingVisitCount -= ++skippedCount % SKIPS_PER_VISIT == 0 ? 1 : 0;
+    return true;
+  }
+
   private boolean visitRecord(long record, int bucket, RecordVisitor visitor) {
-    long startStepCount = store.getReadCost().getStepCount();
+    long startStepCount = cost.getStepCount();
     long version = view.findLastWrite(record, visitedKey.loadSortKey(record));
-    remainingVisitCount -= (int) (store.getReadCost().getStepCount() - startStepCount);
+    remainingVisitCount -= (int) (cost.getStepCount() - startStepCount);
     boolean shouldContinue = remainingVisitCount > 0;
     if (includesExpired ? SnapshotView.isPut(version) : view.isPresent(version, visitedKey)) {
       int keySize = visitedKey.getSize();
@@ -228,8 +260,14 @@ public final class RecordCursor {
               Records.getVersion(version),
               Records.getExpiryMillis(version));
     }
+    return continueAfter(record, shouldContinue);
+  }
+
+  /** Returns {@code shouldContinue}, and saves the position if that is false. */
+  private boolean continueAfter(long record, boolean shouldContinue) {
     if (!shouldContinue) {
       lastKey = new KeySlice().wrapRecord(record);
+      RecordChecksums.verifyHeader(record, lastKey);
       nextHash = lastKey.partitionHash;
     }
     return shouldContinue;

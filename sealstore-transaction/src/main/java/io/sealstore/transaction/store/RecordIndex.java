@@ -137,7 +137,7 @@ final class RecordIndex {
   }
 
   /**
-   * As {@link #findRecord}, but faster if {@code key} had {@code prefetchIndex} in the last
+   * As {@link #findRecordForRead}, but faster if {@code key} had {@code prefetchIndex} in the last
    * prefetch.
    */
   long findPrefetchedRecord(KeySlice key, int prefetchIndex) {
@@ -145,7 +145,7 @@ final class RecordIndex {
         prefetchIndex < prefetchedBlocks.size ? prefetchedBlocks.values[prefetchIndex] : NULL;
     return block != NULL && !isPartitionHeader(block) && key.matchesRecord(block)
         ? block
-        : findRecord(key);
+        : findRecordForRead(key);
   }
 
   /** Returns a key whose hash or partition hash is {@code hash}, or null if no block has one. */

@@ -349,7 +349,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * only the latest can match the digest.
    */
   public VerifyingCursor openVerifyingCursor(BucketRange buckets) {
-    return new VerifyingCursor(this, buckets, /* skipsEvicted= */ false);
+    return new VerifyingCursor(this, buckets, ChangeCursor.NO_BASE);
   }
 
   /** Starts to keep the deleted keys, which {@link #openChangeCursor} needs. */

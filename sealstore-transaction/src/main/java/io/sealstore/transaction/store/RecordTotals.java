@@ -7,13 +7,16 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The count, size and digest of the live records, including the evicted ones. A digest is the sum
  * of the hashes of each record's key, version, value and expiry time, so it does not depend on the
  * order of the writes.
+ *
+ * <p>It also has the digest of the resident records above each of the last two <b>marks</b>, so
+ * that a cursor can verify recent changes without reading older records.
  */
 final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -22,19 +25,29 @@ final class RecordTotals {
   private static final int DIGEST = 0;
   private static final int RECORD_COUNT = 1;
   private static final int DATA_BYTES = 2;
-  private static final int BUCKET_WIDTH = 3;
+  private static final int OLDER_MARK_DIGEST = 3;
+  private static final int NEWER_MARK_DIGEST = 4;
+  private static final int BUCKET_WIDTH = 5;
+
+  /** A bucket, the changes of its first three fields, and the record's version. */
+  private static final int CHANGE_WIDTH = 5;
 
   final TableTotals tables = new TableTotals();
 
   private final long[] bucketTotals = new long[BucketRange.BUCKET_COUNT * BUCKET_WIDTH];
 
   /**
-   * The changes that {@code bucketTotals} lacks, as a bucket and its fields. Applying many together
-   * overlaps their cache misses.
+   * The changes that {@code bucketTotals} lacks. Applying many together overlaps their cache
+   * misses.
    */
-  private final long[] pendingChanges = new long[256 * (1 + BUCKET_WIDTH)];
+  private final long[] pendingChanges = new long[256 * CHANGE_WIDTH];
 
   private int pendingEnd;
+
+  private long olderMark;
+  private long newerMark;
+  private long maxVersion;
+  private boolean hasRemovedDamagedRecord;
 
   /** Per bucket, the part of its digest that belongs to evicted records. */
   private final long[] evictedDigests = new long[BucketRange.BUCKET_COUNT];
@@ -71,13 +84,10 @@ final class RecordTotals {
   void removeRecord(KeySlice key, long record) {
     int valueSize = Records.getValueSize(record);
     copyValue(record, valueSize);
+    long valueHash = RecordChecksums.hashValue(valueBuffer, 0, valueSize);
+    hasRemovedDamagedRecord |= !RecordChecksums.matchesChecksums(record, key, valueHash);
     updateTotals(
-        -1,
-        key,
-        Records.getVersion(record),
-        RecordChecksums.hashValue(valueBuffer, 0, valueSize),
-        valueSize,
-        Records.getExpiryMillis(record));
+        -1, key, Records.getVersion(record), valueHash, valueSize, Records.getExpiryMillis(record));
   }
 
   /**
@@ -87,16 +97,17 @@ final class RecordTotals {
   long evictRecord(KeySlice key, long record) {
     copyValue(record, Records.getValueSize(record));
     long valueHash = RecordChecksums.verifyValue(record, valueBuffer, 0);
-    long recordDigest =
-        hashRecord(key, Records.getVersion(record), valueHash, Records.getExpiryMillis(record));
-    addEvictedRecord(
-        1, key, recordDigest, Records.getValueSize(record), Records.getExpiryMillis(record));
-    return recordDigest;
+    return addEvictedRecord(
+        1,
+        key,
+        Records.getVersion(record),
+        valueHash,
+        Records.getValueSize(record),
+        Records.getExpiryMillis(record));
   }
 
   void reloadRecord(KeySlice key, long version, long valueHash, int valueSize, long expiryMillis) {
-    addEvictedRecord(
-        -1, key, hashRecord(key, version, valueHash, expiryMillis), valueSize, expiryMillis);
+    var _ = addEvictedRecord(-1, key, version, valueHash, valueSize, expiryMillis);
   }
 
   /** Throws unless exactly the evicted records of {@code bucket} have returned. */
@@ -107,8 +118,43 @@ final class RecordTotals {
     }
   }
 
-  long[] listEvictedDigests(BucketRange buckets) {
-    return Arrays.copyOfRange(evictedDigests, buckets.from(), buckets.to());
+  /** Replaces the older mark, unless a record has had a version above {@code snapshot}. */
+  void addMark(long snapshot) {
+    applyPendingChanges();
+    if (snapshot >= maxVersion && snapshot > newerMark) {
+      olderMark = newerMark;
+      newerMark = snapshot;
+      for (int first = 0; first < bucketTotals.length; first += BUCKET_WIDTH) {
+        bucketTotals[first + OLDER_MARK_DIGEST] = bucketTotals[first + NEWER_MARK_DIGEST];
+        bucketTotals[first + NEWER_MARK_DIGEST] = 0;
+      }
+    }
+  }
+
+  /** Returns the highest mark at or below {@code snapshot}, or 0. */
+  long findMark(long snapshot) {
+    if (newerMark <= snapshot) {
+      return newerMark;
+    }
+    return olderMark <= snapshot ? olderMark : 0;
+  }
+
+  /** Returns the digest of the resident records above {@code mark}, a result of findMark. */
+  long getResidentDigest(int bucket, long mark) {
+    if (mark == 0) {
+      return getBucketDigest(bucket) - evictedDigests[bucket];
+    }
+    return getBucketField(bucket, mark == newerMark ? NEWER_MARK_DIGEST : OLDER_MARK_DIGEST);
+  }
+
+  /**
+   * Returns false if a bucket's digest is known to be wrong. A cursor that skips records would not
+   * notice that, and no restore would accept a file with that digest.
+   */
+  boolean hasValidDigests() {
+    return !hasRemovedDamagedRecord
+        && digest
+            == IntStream.range(0, BucketRange.BUCKET_COUNT).mapToLong(this::getBucketDigest).sum();
   }
 
   /** Passes each later change of the digest to {@code cursor}, instead of one that it overlaps. */
@@ -154,16 +200,19 @@ final class RecordTotals {
     NativeMemory.copyToArray(Records.getValueAddress(record), valueBuffer, 0, valueSize);
   }
 
-  private void addEvictedRecord(
-      long sign, KeySlice key, long recordDigest, int valueSize, long expiryMillis) {
+  /** Returns the change of the evicted records' digest. */
+  private long addEvictedRecord(
+      long sign, KeySlice key, long version, long valueHash, int valueSize, long expiryMillis) {
     int bucket = BucketRange.getBucket(key.partitionHash);
     int expiryBytes = expiryMillis == Mutation.NO_EXPIRY ? 0 : Long.BYTES;
     evictedBytes[bucket] += sign * (Records.HEADER_BYTES + key.getSize() + valueSize + expiryBytes);
-    long digestDelta = sign * recordDigest;
+    long digestDelta = sign * hashRecord(key, version, valueHash, expiryMillis);
     evictedDigests[bucket] += digestDelta;
+    addMarkDigests(bucket * BUCKET_WIDTH, version, -digestDelta);
     for (int index = 0; index < cursors.size(); index++) {
-      cursors.get(index).recordEviction(bucket, key, digestDelta);
+      cursors.get(index).recordEviction(bucket, key, version, digestDelta);
     }
+    return digestDelta;
   }
 
   private void updateTotals(
@@ -172,7 +221,7 @@ final class RecordTotals {
     digest += digestDelta;
     int bucket = BucketRange.getBucket(key.partitionHash);
     for (int index = 0; index < cursors.size(); index++) {
-      cursors.get(index).recordWrite(bucket, key, digestDelta);
+      cursors.get(index).recordWrite(bucket, key, version, digestDelta);
     }
     long bytesDelta = sign * (key.getSize() + valueSize);
     recordCount += sign;
@@ -189,6 +238,7 @@ final class RecordTotals {
     pendingChanges[pendingEnd++] = sign;
     int expiryBytes = expiryMillis == Mutation.NO_EXPIRY ? 0 : Long.BYTES;
     pendingChanges[pendingEnd++] = bytesDelta + sign * expiryBytes;
+    pendingChanges[pendingEnd++] = version;
   }
 
   private long getBucketField(int bucket, int field) {
@@ -197,12 +247,21 @@ final class RecordTotals {
   }
 
   private void applyPendingChanges() {
-    for (int change = 0; change < pendingEnd; change += 1 + BUCKET_WIDTH) {
+    for (int change = 0; change < pendingEnd; change += CHANGE_WIDTH) {
       int first = (int) pendingChanges[change] * BUCKET_WIDTH;
       bucketTotals[first + DIGEST] += pendingChanges[change + 1 + DIGEST];
       bucketTotals[first + RECORD_COUNT] += pendingChanges[change + 1 + RECORD_COUNT];
       bucketTotals[first + DATA_BYTES] += pendingChanges[change + 1 + DATA_BYTES];
+      long version = pendingChanges[change + CHANGE_WIDTH - 1];
+      addMarkDigests(first, version, pendingChanges[change + 1 + DIGEST]);
+      maxVersion = Math.max(maxVersion, version);
     }
     pendingEnd = 0;
+  }
+
+  /** The masks avoid branches, which would be unpredictable. */
+  private void addMarkDigests(int first, long version, long digestDelta) {
+    bucketTotals[first + OLDER_MARK_DIGEST] += digestDelta & ((olderMark - version) >> 63);
+    bucketTotals[first + NEWER_MARK_DIGEST] += digestDelta & ((newerMark - version) >> 63);
   }
 }

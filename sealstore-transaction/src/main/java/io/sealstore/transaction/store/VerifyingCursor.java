@@ -2,6 +2,7 @@ package io.sealstore.transaction.store;
 
 import io.sealstore.protocol.BucketRange;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A cursor over the records of some buckets that checks what it yields against the store's digest,
@@ -11,37 +12,48 @@ import java.util.Arrays;
 public final class VerifyingCursor {
   private final RecordCursor cursor;
   private final BucketRange buckets;
+  private final RecordTotals totals;
   private final boolean skipsEvicted;
 
+  /** The records with a version up to this one are skipped. */
+  private final long mark;
+
+  /** With the writes that preceded the cursor's visit of their key. */
   private final long[] bucketDigests;
 
-  /** The digest that the records after the cursor should have. */
+  /** The digest that the records after the cursor and above the mark should have. */
   private long unvisitedDigest;
 
   private boolean hasMoreRecords = true;
   private boolean isCorrupt;
 
   /**
-   * @param skipsEvicted whether an evicted record counts as visited. Otherwise the cursor does not
-   *     match the digest if it passes one.
+   * @param baseSnapshot if it is positive, the cursor skips the evicted records, and may skip
+   *     others with a version up to it. Otherwise it does not match the digest if it passes an
+   *     evicted one.
    */
-  VerifyingCursor(RecordStore store, BucketRange buckets, boolean skipsEvicted) {
+  VerifyingCursor(RecordStore store, BucketRange buckets, long baseSnapshot) {
     this.cursor = store.openCopyCursor(buckets);
     this.buckets = buckets;
-    this.skipsEvicted = skipsEvicted;
-    this.bucketDigests =
-        skipsEvicted
-            ? store.getTotals().listEvictedDigests(buckets)
-            : new long[buckets.getBucketCount()];
+    this.totals = store.getTotals();
+    this.skipsEvicted = baseSnapshot > 0;
+    this.mark = totals.findMark(baseSnapshot);
+    this.bucketDigests = store.listBucketDigests(buckets);
     this.unvisitedDigest =
-        Arrays.stream(store.listBucketDigests(buckets)).sum() - Arrays.stream(bucketDigests).sum();
-    store.getTotals().addCursor(this);
+        skipsEvicted
+            ? IntStream.range(buckets.from(), buckets.to())
+                .mapToLong(bucket -> totals.getResidentDigest(bucket, mark))
+                .sum()
+            : Arrays.stream(bucketDigests).sum();
+    cursor.skipVersionsThrough(mark);
+    totals.addCursor(this);
   }
 
   /** See {@link RecordCursor#visitRecords}. */
   public boolean visitRecords(int maxVisitCount, RecordVisitor visitor) {
     try {
       hasMoreRecords = visitAndHashRecords(maxVisitCount, visitor);
+      isCorrupt |= !hasMoreRecords && !totals.hasValidDigests();
     } catch (CorruptRecordException _) {
       hasMoreRecords = false;
       isCorrupt = true;
@@ -53,11 +65,9 @@ public final class VerifyingCursor {
     return cursor.visitRecords(
         maxVisitCount,
         (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
-          long digest =
+          unvisitedDigest -=
               RecordTotals.hashRecord(
                   cursor.getVisitedKey(), version, cursor.getVisitedValueHash(), expiryMillis);
-          unvisitedDigest -= digest;
-          bucketDigests[bucket - buckets.from()] += digest;
           return visitor.visitRecord(bucket, bytes, keySize, valueSize, version, expiryMillis);
         });
   }
@@ -67,9 +77,13 @@ public final class VerifyingCursor {
     return !isCorrupt && unvisitedDigest == 0;
   }
 
-  /** Returns the digest of the visited records of each bucket. */
+  /** After the last record, returns the digest of the passed records of each bucket. */
   long[] getBucketDigests() {
     return bucketDigests;
+  }
+
+  long getSkippedBytes() {
+    return cursor.getSkippedBytes();
   }
 
   /** Returns the key of the record that the visitor is given. */
@@ -94,17 +108,17 @@ public final class VerifyingCursor {
     return buckets.overlaps(other.buckets);
   }
 
-  void recordWrite(int bucket, KeySlice key, long digestDelta) {
+  void recordWrite(int bucket, KeySlice key, long version, long digestDelta) {
     if (buckets.contains(bucket) && !cursor.hasVisited(key)) {
-      unvisitedDigest += digestDelta;
+      unvisitedDigest += version > mark ? digestDelta : 0;
+      bucketDigests[bucket - buckets.from()] += digestDelta;
     }
   }
 
   /** {@code digestDelta} is the negated digest of a record that is loaded again. */
-  void recordEviction(int bucket, KeySlice key, long digestDelta) {
-    if (skipsEvicted && buckets.contains(bucket) && !cursor.hasVisited(key)) {
+  void recordEviction(int bucket, KeySlice key, long version, long digestDelta) {
+    if (skipsEvicted && version > mark && buckets.contains(bucket) && !cursor.hasVisited(key)) {
       unvisitedDigest -= digestDelta;
-      bucketDigests[bucket - buckets.from()] += digestDelta;
     }
   }
 }

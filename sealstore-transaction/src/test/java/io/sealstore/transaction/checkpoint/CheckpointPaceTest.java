@@ -9,17 +9,30 @@ import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointPaceTest {
   private static final long GIGABYTE = 1_000_000_000;
   private static final LogPoint ORIGIN = new LogPoint(0, 0);
 
   @ParameterizedTest
-  @ValueSource(longs = {5, 500})
-  void boundsReplayOfRestartAtAnyDataSize(long dataGigabytes) {
-    CheckpointPace pace = createPace(dataGigabytes, DiskBudget.UNLIMITED);
-    var end = new LogPoint(1, CheckpointSettings.DEFAULT.maxReplayBytes());
+  @CsvSource({
+    "1, false, 1233333333",
+    "5, false, 1233333333",
+    "10, false, 2000000000",
+    "500, false, 3700000000",
+    "5, true, 3700000000"
+  })
+  void boundsReplayOfRestartAtAnyDataSize(
+      long dataGigabytes, boolean hasEvictedRecords, long expectedBytes) {
+    var pace =
+        CheckpointPace.create(
+            CheckpointSettings.DEFAULT,
+            dataGigabytes * GIGABYTE,
+            hasEvictedRecords,
+            DiskBudget.UNLIMITED,
+            SharedHistory.NONE);
+    var end = new LogPoint(1, expectedBytes);
 
     assertThat(pace.countIntervals(ORIGIN, end))
         .isCloseTo(1 + CheckpointPace.DEADLINE_INTERVALS, within(1e-6));
@@ -27,8 +40,8 @@ class CheckpointPaceTest {
 
   @Test
   void shortensIntervalOnlyIfItsLogDoesNotFit() {
-    assertThat(createPace(5, createBudget(3)).isLimitedByDisks()).isTrue();
-    assertThat(createPace(5, createBudget(16)).isLimitedByDisks()).isFalse();
+    assertThat(createPace(20, createBudget(3)).isLimitedByDisks()).isTrue();
+    assertThat(createPace(20, createBudget(16)).isLimitedByDisks()).isFalse();
   }
 
   @Test
@@ -46,7 +59,12 @@ class CheckpointPaceTest {
     long endOffset = 1L << 42;
     var history = new SharedHistory(2, 0, List.of(new SharedHistory.LostRange(1, 10, endOffset)));
     var pace =
-        CheckpointPace.create(CheckpointSettings.DEFAULT, GIGABYTE, createBudget(100), history);
+        CheckpointPace.create(
+            CheckpointSettings.DEFAULT,
+            GIGABYTE,
+            /* hasEvictedRecords= */ false,
+            createBudget(100),
+            history);
 
     assertThat(pace.computeSlowdownPercent(ORIGIN, new LogPoint(endOffset + 10, 1000))).isZero();
   }
@@ -57,6 +75,10 @@ class CheckpointPaceTest {
 
   private static CheckpointPace createPace(long dataGigabytes, DiskBudget budget) {
     return CheckpointPace.create(
-        CheckpointSettings.DEFAULT, dataGigabytes * GIGABYTE, budget, SharedHistory.NONE);
+        CheckpointSettings.DEFAULT,
+        dataGigabytes * GIGABYTE,
+        /* hasEvictedRecords= */ false,
+        budget,
+        SharedHistory.NONE);
   }
 }

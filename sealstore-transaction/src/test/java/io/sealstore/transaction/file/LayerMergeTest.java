@@ -37,6 +37,7 @@ class LayerMergeTest {
   private final Map<CheckpointFile, byte[]> contentsByFile = new HashMap<>();
   private final List<CheckpointFile> layers = new ArrayList<>();
   private final Map<CheckpointFile, BlockIndex> indexesByFile = new HashMap<>();
+  private final Random markRandom = new Random(0);
   private Random random = new Random(0);
   private long position;
 
@@ -163,6 +164,9 @@ class LayerMergeTest {
     try (var builder = new FileBuilder(BucketRange.ALL, /* blockBytes= */ 60)) {
       for (boolean hasMore = true; hasMore; ) {
         writeRecords(store, random.nextInt(5));
+        if (markRandom.nextInt(20) == 0) {
+          ChangeCursor.addMark(store, position - markRandom.nextInt(2));
+        }
         var records = new RecordBuffer();
         hasMore = cursor.visitChanges(1 + random.nextInt(6), 1 + random.nextInt(200), records);
         builder.addRecords(records);

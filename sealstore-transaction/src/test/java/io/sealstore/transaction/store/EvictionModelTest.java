@@ -321,6 +321,9 @@ class EvictionModelTest {
 
   /** A checkpoint starts after the deferred writes so far, and copies only what has changed. */
   private void continueCheckpoint() {
+    if (offset % 40 == 0) {
+      ChangeCursor.addMark(store, Position.getSnapshotAt(offset));
+    }
     if (cursor == null) {
       if (random.nextInt(8) == 0) {
         loadDeferredWrites();
