@@ -15,6 +15,9 @@ With an `authority.pem`, no node was asked. We first assumed that only an outdat
 (add-authority-with-current-key-revives-revoked-key). So the nodes are now asked with a key too. Their authorities must then be the first ones of the file, which accepts a repeat of step 1 before `ca.crt` is copied, but no retired authority.
 
 **Second fix.** The command needs answers from more than half of the permanent nodes. For a cluster that cannot start, `--replace` writes a `ca.crt` with only the new authority, which can revive no key. It refuses while a node answers.
-So step 1 no longer runs on a host that reaches no node. An outdated file still passes if all nodes that answer, and thus most nodes, have missed the same step.
+So step 1 no longer runs on a host that reaches no node. An outdated file still passed if all nodes that answer, and thus most nodes, had missed the same step.
 
-**Tests.** `SecureClusterTest.addsNoAuthorityToTrustFileThatNodesDoNotUse`, `CredentialIssuerTest.addsNoAuthorityToOutdatedDirectoryWithoutSigningKey`.
+**Third fix.** Every permanent node must answer, because any one may be the only node with the current file. A file that all of them have is the one in force.
+`retire-authorities` refuses beside a silent node too, unless the whole cluster is stopped. The cost is that a dead node must leave the cluster file before a rotation.
+
+**Tests.** `SecureClusterTest.addsNoAuthorityToTrustFileThatNodesDoNotUse` and `addsAndRetiresNoAuthorityWhileOneNodeIsSilent`, `CredentialIssuerTest.addsNoAuthorityToOutdatedDirectoryWithoutSigningKey`.

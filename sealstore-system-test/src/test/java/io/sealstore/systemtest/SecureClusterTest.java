@@ -218,6 +218,20 @@ class SecureClusterTest {
   }
 
   @Test
+  void addsAndRetiresNoAuthorityWhileOneNodeIsSilent(@TempDir Path clusterDirectory)
+      throws Exception {
+    try (var target = new ProcessCluster(clusterDirectory, LocalTopology.createDefault(0))) {
+      startWithTls(target);
+      target.killNode("reader-1");
+
+      for (String step : new String[] {"add-authority", "retire-authorities"}) {
+        runCommand("credentials", step, "--config", target.getClusterFile())
+            .assertFailure("nodes=[reader-1] do not answer");
+      }
+    }
+  }
+
+  @Test
   void addsNoAuthorityToTrustFileOfOneOutdatedNode(@TempDir Path outdatedDirectory)
       throws Exception {
     try (var outdatedCluster =

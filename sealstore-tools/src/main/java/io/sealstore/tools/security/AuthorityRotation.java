@@ -80,7 +80,7 @@ public final class AuthorityRotation {
     Principal signer = issuer.readSignerName();
     waitForNodes(
         trust -> trust.authorityNames().contains(signer),
-        /* needsPeer= */ false,
+        /* isRetirement= */ false,
         "do not trust the authority that signs; give them the new ca.crt. In the other cluster of a"
             + " pair, run 'sealstore credentials add-authority --authority-of' with this cluster file");
     return issuer.renewCredentials(names);
@@ -92,15 +92,15 @@ public final class AuthorityRotation {
     Principal signer = issuer.readSignerName();
     waitForNodes(
         trust -> trust.issuerName().equals(signer),
-        /* needsPeer= */ true,
+        /* isRetirement= */ true,
         "have a certificate of another authority; first run 'sealstore credentials renew' in their"
             + " cluster, and copy its files");
     return issuer.retireAuthorities();
   }
 
   /**
-   * Fails unless most nodes answer, and none with other authorities than the local file has. With
-   * the signing key, they may lack the newest, which a repeated step has added.
+   * Fails unless all permanent nodes answer, and none with other authorities than the local file
+   * has. With the signing key, they may lack the newest, which a repeated step has added.
    */
   private void checkTrustFile() throws IOException {
     List<Principal> localNames = issuer.listAuthorityNames();
@@ -121,34 +121,32 @@ public final class AuthorityRotation {
                   + " rotation step, then copy ca.crt from a node. Stop a node that logs 'Keeping the previous credentials', because it cannot load a new ca.crt")
               .formatted(issuer.getTrustFile(), differingIds));
     }
-    List<String> permanentIds =
-        nodes.stream().filter(node -> !node.isElastic()).map(NodeAddress::id).toList();
-    List<String> silentIds =
-        permanentIds.stream().filter(id -> !trustsById.containsKey(id)).toList();
-    if (2 * silentIds.size() >= permanentIds.size()) {
+    List<String> silentIds = listSilentIds(nodes, trustsById);
+    if (!silentIds.isEmpty()) {
       throw new IllegalArgumentException(
-          ("file=%s may be outdated, because nodes=%s do not answer; start them, or run this where"
-                  + " they are reachable. If they cannot start, use --replace")
+          ("file=%s may be outdated, because nodes=%s do not answer; start them, remove them from the"
+                  + " cluster file, or run this where they are reachable. If no node can start, use --replace")
               .formatted(issuer.getTrustFile(), silentIds));
     }
   }
 
-  /** A cluster whose certificates have expired cannot start, so no answer is required. */
-  private void waitForNodes(Predicate<NodeTrust> isReady, boolean needsPeer, String problem)
+  /** A cluster whose certificates have expired cannot start, so it need not answer at all. */
+  private void waitForNodes(Predicate<NodeTrust> isReady, boolean isRetirement, String problem)
       throws IOException, InterruptedException {
     List<NodeAddress> nodes = listNodesOfPair();
     Map<String, NodeTrust> trustsById = fetchTrusts(nodes);
-    List<String> silentIds =
-        nodes.stream()
-            .filter(node -> !node.isElastic() && !trustsById.containsKey(node.id()))
-            .map(NodeAddress::id)
-            .toList();
-    if (needsPeer
+    List<String> silentIds = listSilentIds(nodes, trustsById);
+    if (isRetirement
         && nodes.stream().map(NodeAddress::id).anyMatch(AuthorityRotation::isOfPeer)
         && trustsById.keySet().stream().noneMatch(AuthorityRotation::isOfPeer)) {
       throw new IOException(
           "no node of the other cluster of the pair answers, and this step could cut it off;"
               + " start it, or run 'sealstore standby stop'");
+    }
+    if (isRetirement && !silentIds.isEmpty() && !trustsById.isEmpty()) {
+      throw new IOException(
+          "nodes=%s do not answer, and may lack the previous step; start them, or remove them from their cluster"
+              .formatted(silentIds));
     }
     Polling.waitUntil(
         RELOAD_TIMEOUT,
@@ -165,6 +163,14 @@ public final class AuthorityRotation {
           "Warning: nodes=%s do not answer. They need the files of every step."
               .formatted(silentIds));
     }
+  }
+
+  private static List<String> listSilentIds(
+      List<NodeAddress> nodes, Map<String, NodeTrust> trustsById) {
+    return nodes.stream()
+        .filter(node -> !node.isElastic() && !trustsById.containsKey(node.id()))
+        .map(NodeAddress::id)
+        .toList();
   }
 
   private static boolean isOfPeer(String nodeId) {
