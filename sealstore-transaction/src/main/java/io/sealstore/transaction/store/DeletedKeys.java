@@ -21,6 +21,7 @@ final class DeletedKeys {
   private static final int POSITION = 4;
   private static final int KEY_SIZE = 12;
   private static final int KEY = 14;
+  private static final int PREFETCH_BYTES = 56;
 
   private static final class Rows {
     byte[] bytes = KeySlice.NO_BYTES;
@@ -35,9 +36,28 @@ final class DeletedKeys {
   private final long maxBytes;
   private long allocatedBytes;
 
+  /** Keeps the compiler from removing the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedBits;
+
   DeletedKeys(long maxBytes) {
     this.maxBytes = maxBytes;
     Arrays.setAll(rowsByBucket, _ -> new Rows());
+  }
+
+  /** Loads the end of the list of each of {@code partitionHashes} into the CPU cache. */
+  void prefetchRows(LongList partitionHashes) {
+    int bits = 0;
+    for (int index = 0; index < partitionHashes.size; index++) {
+      Rows rows = rowsByBucket[BucketRange.getBucket(partitionHashes.values[index])];
+      int lastOffset = rows.bytes.length - 1;
+      if (lastOffset >= 0) {
+        bits ^=
+            rows.bytes[Math.min(rows.size, lastOffset)]
+                ^ rows.bytes[Math.min(rows.size + PREFETCH_BYTES, lastOffset)];
+      }
+    }
+    loadedBits = bits;
   }
 
   void addKey(KeySlice key, long position) {

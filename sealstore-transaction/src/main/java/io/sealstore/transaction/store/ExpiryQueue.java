@@ -66,6 +66,11 @@ final class ExpiryQueue {
     return recordCount;
   }
 
+  /** Prepares the CPU cache for writes of the keys with {@code locators}. */
+  void prefetchElements(LongList locators) {
+    recentElements.prefetchSlots(locators);
+  }
+
   /** Notes the write of a {@code version} that expires. */
   void addRecord(KeySlice key, long version, long expiryMillis) {
     recordCount++;

@@ -23,6 +23,10 @@ final class RecentExpiries {
   private long[] fields = {};
   private long minDueMillis = Long.MAX_VALUE;
 
+  /** Keeps the compiler from removing the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedBits;
+
   RecentExpiries(Sink sink) {
     this.sink = sink;
   }
@@ -30,6 +34,16 @@ final class RecentExpiries {
   /** Returns a lower bound of the elements' due times. */
   long getMinDueMillis() {
     return minDueMillis;
+  }
+
+  /** Loads the slots of {@code keyLocators} into the CPU cache. */
+  void prefetchSlots(LongList keyLocators) {
+    long bits = 0;
+    for (int index = 0; fields.length > 0 && index < keyLocators.size; index++) {
+      int offset = getOffset(keyLocators.values[index]);
+      bits ^= fields[offset] ^ fields[offset + FIELD_COUNT - 1];
+    }
+    loadedBits = bits;
   }
 
   void addElement(long dueMillis, long keyLocator, long version) {

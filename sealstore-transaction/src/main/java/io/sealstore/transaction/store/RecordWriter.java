@@ -24,6 +24,7 @@ final class RecordWriter {
   private final long[] partitionHashes = new long[WriteBatch.CAPACITY];
   private final long[] indexHashes = new long[WriteBatch.CAPACITY];
   private final LongList locators = new LongList();
+  private final LongList deletedPartitionHashes = new LongList();
 
   /** Per bucket, the position through which its restored records include every write. */
   private final long[] restoredSnapshots = new long[BucketRange.BUCKET_COUNT];
@@ -65,6 +66,10 @@ final class RecordWriter {
       return;
     }
     index.prefetchRecords(locators);
+    expiries.prefetchElements(locators);
+    if (deletedKeys != null) {
+      deletedKeys.prefetchRows(deletedPartitionHashes);
+    }
     var write = new Write();
     for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
       batch.readWrite(writeIndex, write);
@@ -121,11 +126,15 @@ final class RecordWriter {
   private void hashKeys(WriteBatch batch) {
     var key = new KeySlice();
     locators.size = 0;
+    deletedPartitionHashes.size = 0;
     for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
       batch.readKey(writeIndex, key);
       partitionHashes[writeIndex] = key.partitionHash;
       indexHashes[writeIndex] = key.indexHash;
       locators.add(RecordIndex.getLocator(key));
+      if (batch.getKind(writeIndex).isRemoval()) {
+        deletedPartitionHashes.add(key.partitionHash);
+      }
     }
   }
 
@@ -143,7 +152,7 @@ final class RecordWriter {
     if (write.kind == Kind.RELOAD) {
       checkReloadedVersion(write.position, record);
     }
-    if (write.kind == Kind.DELETE || write.kind == Kind.PURGE) {
+    if (write.kind.isRemoval()) {
       applyDelete(write, record);
     } else if (write.kind != Kind.RELOAD || record == NULL) {
       applyPut(write, record);

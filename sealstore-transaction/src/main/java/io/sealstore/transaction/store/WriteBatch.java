@@ -22,6 +22,10 @@ final class WriteBatch {
     boolean isMutation() {
       return this != RESTORE && this != RELOAD;
     }
+
+    boolean isRemoval() {
+      return this == DELETE || this == PURGE;
+    }
   }
 
   /** A reusable view of one write. */
@@ -109,13 +113,17 @@ final class WriteBatch {
     restoreCount += kind == Kind.RESTORE ? 1 : 0;
   }
 
+  Kind getKind(int writeIndex) {
+    return KINDS[intFields[writeIndex * INT_WIDTH + KIND]];
+  }
+
   /** Sets {@code write}, except for the hashes of its key. */
   void readWrite(int writeIndex, Write write) {
     int firstLong = writeIndex * LONG_WIDTH;
     write.position = longFields[firstLong + POSITION];
     write.expiryMillis = longFields[firstLong + EXPIRY_MILLIS];
     int firstInt = writeIndex * INT_WIDTH;
-    write.kind = KINDS[intFields[firstInt + KIND]];
+    write.kind = getKind(writeIndex);
     write.valueOffset = intFields[firstInt + VALUE_OFFSET];
     write.valueSize = intFields[firstInt + VALUE_SIZE];
     KeySlice key = write.key;
