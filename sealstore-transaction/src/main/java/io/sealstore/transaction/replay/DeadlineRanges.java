@@ -1,21 +1,20 @@
 package io.sealstore.transaction.replay;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.Arrays;
 
 /** A superset of the deadlines that were added, as a bounded number of ranges (rule 13). */
 final class DeadlineRanges {
   /** Part of the log format. */
   static final int MAX_RANGE_COUNT = 64;
 
-  /** The ranges are disjoint, and include both ends. */
-  private final NavigableMap<Long, Long> lastByFirst = new TreeMap<>();
+  /** The first and last value of each range, in ascending order. The ranges are disjoint. */
+  private final long[] sortedBounds = new long[2 * (MAX_RANGE_COUNT + 1)];
+
+  private int boundCount;
 
   boolean containsDeadline(long millis) {
-    Map.Entry<Long, Long> range = lastByFirst.floorEntry(millis);
-    return range != null && millis <= range.getValue();
+    int endIndex = findEndIndex(millis);
+    return endIndex > 0 && millis <= sortedBounds[endIndex - 1];
   }
 
   void addDeadline(long millis, long logTimeMillis) {
@@ -35,23 +34,33 @@ final class DeadlineRanges {
 
   /** Returns the first and last value of each range, in ascending order. */
   long[] exportBounds() {
-    return lastByFirst.entrySet().stream()
-        .flatMapToLong(range -> LongStream.of(range.getKey(), range.getValue()))
-        .toArray();
+    return Arrays.copyOf(sortedBounds, boundCount);
+  }
+
+  /** Returns the index after the last range that starts at or below {@code millis}. */
+  private int findEndIndex(long millis) {
+    // New deadlines are in or near the last range.
+    int endIndex = boundCount;
+    while (endIndex > 0 && sortedBounds[endIndex - 2] > millis) {
+      endIndex -= 2;
+    }
+    return endIndex;
   }
 
   private void addRange(long firstMillis, long lastMillis, long logTimeMillis) {
     long first = firstMillis;
     long last = lastMillis;
-    for (Map.Entry<Long, Long> range = lastByFirst.floorEntry(last);
-        range != null && range.getValue() >= first;
-        range = lastByFirst.floorEntry(last)) {
-      first = Math.min(first, range.getKey());
-      last = Math.max(last, range.getValue());
-      lastByFirst.remove(range.getKey());
+    int endIndex = findEndIndex(last);
+    int startIndex = endIndex;
+    for (; startIndex > 0 && sortedBounds[startIndex - 1] >= first; startIndex -= 2) {
+      first = Math.min(first, sortedBounds[startIndex - 2]);
+      last = Math.max(last, sortedBounds[startIndex - 1]);
     }
-    lastByFirst.put(first, last);
-    if (lastByFirst.size() > MAX_RANGE_COUNT) {
+    System.arraycopy(sortedBounds, endIndex, sortedBounds, startIndex + 2, boundCount - endIndex);
+    sortedBounds[startIndex] = first;
+    sortedBounds[startIndex + 1] = last;
+    boundCount += startIndex + 2 - endIndex;
+    if (boundCount > 2 * MAX_RANGE_COUNT) {
       fillSmallestGap(logTimeMillis);
     }
   }
@@ -61,12 +70,11 @@ final class DeadlineRanges {
    * clocks has left outlasts the longer ones of past idle periods.
    */
   private void fillSmallestGap(long logTimeMillis) {
-    long[] bounds = exportBounds();
     int bestIndex = 1;
     double bestRatio = Double.POSITIVE_INFINITY;
-    for (int index = 1; index + 1 < bounds.length; index += 2) {
-      long start = bounds[index];
-      long end = bounds[index + 1];
+    for (int index = 1; index + 1 < boundCount; index += 2) {
+      long start = sortedBounds[index];
+      long end = sortedBounds[index + 1];
       double distance = Math.abs((double) Math.clamp(logTimeMillis, start, end) - logTimeMillis);
       double ratio = (end - start) / (distance + 1);
       if (ratio < bestRatio) {
@@ -74,6 +82,6 @@ final class DeadlineRanges {
         bestIndex = index;
       }
     }
-    addRange(bounds[bestIndex], bounds[bestIndex + 1], logTimeMillis);
+    addRange(sortedBounds[bestIndex], sortedBounds[bestIndex + 1], logTimeMillis);
   }
 }
