@@ -56,7 +56,7 @@ final class SlotGeneration extends Generation {
     long sum = 0;
     for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
       int row = scratch[keyIndex] & (cells.length - ROW_WIDTH);
-      sum += cells[row] + cells[row + ROW_WIDTH - 1];
+      sum += cells[row] + cells[row + ROW_WIDTH - 1] + checksums[row / ROW_WIDTH];
     }
     prefetchSum = sum;
   }

@@ -64,11 +64,13 @@ final class SortKeyGeneration extends Generation {
     int chain = getChain(SortKeyLists.getPartitionHash(bytes, listOffset));
     int listBytes = SortKeyLists.getEndOffset(bytes, listOffset) - listOffset;
     int node = endOffset;
-    Bytes.putInt(nodes, node, Parity.decodeInt(chainHeads[chain]));
+    int previousNode = Parity.decodeInt(chainHeads[chain]);
+    Bytes.putInt(nodes, node, previousNode);
     Bytes.putLong(nodes, node + POSITION_OFFSET, position);
     System.arraycopy(bytes, listOffset, nodes, node + LIST_OFFSET, listBytes);
     chainHeads[chain] = Parity.encodeInt(node);
-    checksums[node / MIN_NODE_BYTES] = computeChecksum(node);
+    // Reading the copy would wait for its stores, which miss the cache.
+    checksums[node / MIN_NODE_BYTES] = computeChecksum(previousNode, position, bytes, listOffset);
     endOffset = node + LIST_OFFSET + listBytes;
   }
 
@@ -90,7 +92,9 @@ final class SortKeyGeneration extends Generation {
   /** Must precede any use of {@code node}. */
   void verifyNode(int node) {
     if (getEndOffset(node) > endOffset
-        || checksums[node / MIN_NODE_BYTES] != computeChecksum(node)) {
+        || checksums[node / MIN_NODE_BYTES]
+            != computeChecksum(
+                getPreviousNode(node), getPosition(node), nodes, node + LIST_OFFSET)) {
       throw new CorruptRecordException("node=" + node + " of the written sort keys");
     }
   }
@@ -180,8 +184,11 @@ final class SortKeyGeneration extends Generation {
     return endOffset - FIRST_NODE;
   }
 
-  private char computeChecksum(int node) {
-    return (char) Hashing.xxh3_64().hashBytesToLong(nodes, node, getEndOffset(node) - node);
+  private static char computeChecksum(
+      int previousNode, long position, byte[] bytes, int listOffset) {
+    int listBytes = SortKeyLists.getEndOffset(bytes, listOffset) - listOffset;
+    long listHash = Hashing.xxh3_64().hashBytesToLong(bytes, listOffset, listBytes);
+    return foldWord(listHash ^ position ^ previousNode);
   }
 
   private int getEndOffset(int node) {
