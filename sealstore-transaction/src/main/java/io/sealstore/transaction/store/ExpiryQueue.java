@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The stored records that expire, in a 4-ary min-heap outside the Java heap. A record is <i>due</i>
- * for its purge at its expiry time, or at the log time of its write if that is later. So a client
- * that keeps writing past expiry times delays no other purge.
+ * The stored records that expire, in a 16-ary min-heap outside the Java heap. A record is
+ * <i>due</i> for its purge at its expiry time, or at the log time of its write if that is later. So
+ * a client that keeps writing past expiry times delays no other purge.
  *
  * <p>A write leaves the element of the overwritten version in place. Such stale elements are
  * dropped when they are due, or once they are the majority. A record may return to an earlier
@@ -25,10 +25,11 @@ import java.util.Set;
 final class ExpiryQueue {
   private static final int ELEMENT_BYTES = 2 * Long.BYTES;
 
-  /**
-   * The children of an element are adjacent, so each level of a removal is about one cache miss.
-   */
-  private static final int CHILD_COUNT = 4;
+  /** The children of an element are adjacent, so a removal waits for memory once per level. */
+  private static final int CHILD_COUNT = 16;
+
+  /** Unused elements before the root, with which the children of an element are aligned. */
+  private static final int PADDING_COUNT = CHILD_COUNT - 1;
 
   /** A smaller heap stays in the cache, and needs no {@link RecentExpiries}. */
   static final int MIN_BUFFERED_COUNT = 2048;
@@ -180,7 +181,7 @@ final class ExpiryQueue {
   }
 
   private void addElement(long expiryMillis, long keyLocator, long version) {
-    if (elementCount == (long) pages.size << PAGE_BITS) {
+    if (getPageCount(elementCount + 1) > pages.size) {
       pages.add(allocator.allocateBlock(PAGE_BYTES));
     }
     long locator = (keyLocator & ~VERSION_HASH_MASK) | hashVersion(version);
@@ -235,7 +236,7 @@ final class ExpiryQueue {
     if (elementIndex != elementCount) {
       placeElement(elementIndex, getMillis(elementCount), getLocator(elementCount));
     }
-    if (elementCount == (long) (pages.size - 1) << PAGE_BITS) {
+    if (getPageCount(elementCount) < pages.size) {
       allocator.freeBlock(pages.values[--pages.size], PAGE_BYTES);
     }
   }
@@ -257,15 +258,22 @@ final class ExpiryQueue {
   }
 
   private long findEarliestChild(long parent) {
-    long earliest = CHILD_COUNT * parent + 1;
-    long earliestMillis = getMillis(earliest);
-    long endIndex = Math.min(elementCount, earliest + CHILD_COUNT);
-    for (long child = earliest + 1; child < endIndex; child++) {
-      long millis = getMillis(child);
-      earliest = millis < earliestMillis ? child : earliest;
-      earliestMillis = Math.min(millis, earliestMillis);
+    long firstChild = CHILD_COUNT * parent + 1;
+    int childCount = (int) Math.min(CHILD_COUNT, elementCount - firstChild);
+    long address = getAddress(firstChild);
+    int earliest = 0;
+    long earliestMillis = Long.MAX_VALUE;
+    long bits = 0;
+    for (int child = 0; child < childCount; child++, address += ELEMENT_BYTES) {
+      long millis = NativeMemory.getLong(address);
+      bits ^= millis ^ NativeMemory.getLong(address + Long.BYTES);
+      if (millis < earliestMillis) {
+        earliest = child;
+        earliestMillis = millis;
+      }
     }
-    return earliest;
+    Parity.verifyParity(bits);
+    return firstChild + earliest;
   }
 
   /** Returns {@code source}, which is free afterwards. */
@@ -292,7 +300,12 @@ final class ExpiryQueue {
   }
 
   long getAddress(long elementIndex) {
-    return pages.values[(int) (elementIndex >>> PAGE_BITS)]
-        + (elementIndex & ((1 << PAGE_BITS) - 1)) * ELEMENT_BYTES;
+    long paddedIndex = PADDING_COUNT + elementIndex;
+    return pages.values[(int) (paddedIndex >>> PAGE_BITS)]
+        + (paddedIndex & ((1 << PAGE_BITS) - 1)) * ELEMENT_BYTES;
+  }
+
+  private static long getPageCount(long count) {
+    return count == 0 ? 0 : ((PADDING_COUNT + count - 1) >>> PAGE_BITS) + 1;
   }
 }
