@@ -115,6 +115,14 @@ final class RecordIndex {
     hashIndex.prefetchHomeSlots(locators, addresses);
   }
 
+  /** Returns whether the last prefetch, of {@code locators}, has missed a key with a sort key. */
+  boolean isAbsentSortKey(LongList locators, int prefetchIndex) {
+    // Each of the two conditions alone would be an unpredictable branch.
+    return (prefetchedBlocks.values[prefetchIndex]
+            | (~locators.values[prefetchIndex] & SORT_KEY_BIT))
+        == 0;
+  }
+
   /** Returns the record or tombstone of {@code key}, or {@code NULL}. */
   long findRecord(KeySlice key) {
     long slot = findRecordSlot(key);

@@ -25,6 +25,7 @@ final class RecordWriter {
   private final long[] indexHashes = new long[WriteBatch.CAPACITY];
   private final LongList locators = new LongList();
   private final LongList deletedPartitionHashes = new LongList();
+  private final TreePrefetcher trees = new TreePrefetcher();
 
   /** Per bucket, the position through which its restored records include every write. */
   private final long[] restoredSnapshots = new long[BucketRange.BUCKET_COUNT];
@@ -70,6 +71,7 @@ final class RecordWriter {
     if (deletedKeys != null) {
       deletedKeys.prefetchRows(deletedPartitionHashes);
     }
+    prefetchTrees(batch);
     var write = new Write();
     for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
       batch.readWrite(writeIndex, write);
@@ -136,6 +138,22 @@ final class RecordWriter {
         deletedPartitionHashes.add(key.partitionHash);
       }
     }
+  }
+
+  /** Prefetches the paths of the puts that insert into a tree, one for each run of a partition. */
+  private void prefetchTrees(WriteBatch batch) {
+    long lastPartitionHash = 0;
+    for (int writeIndex = 0; writeIndex < batch.getWriteCount(); writeIndex++) {
+      if (index.isAbsentSortKey(locators, writeIndex)
+          && batch.getKind(writeIndex) == Kind.PUT
+          && partitionHashes[writeIndex] != lastPartitionHash) {
+        lastPartitionHash = partitionHashes[writeIndex];
+        var key = new KeySlice();
+        batch.readKey(writeIndex, key);
+        trees.addSearch(index.findRoot(key), key);
+      }
+    }
+    trees.prefetchPaths();
   }
 
   private boolean isRestored(Write write) {

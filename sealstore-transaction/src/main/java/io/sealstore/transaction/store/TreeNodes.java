@@ -147,7 +147,7 @@ final class TreeNodes {
     return getHeight(node) == 0 ? Long.BYTES : 2 * Long.BYTES;
   }
 
-  private static long getEntry(long node, int index) {
+  static long getEntry(long node, int index) {
     return node + HEADER_BYTES + (long) index * getEntryBytes(node);
   }
 }
