@@ -41,6 +41,20 @@ Each row is one run. "Steady" is the user time per received message of gateways 
 The second row, for servers. Everything that saves more makes the compiled code slower for the life of the process.
 `CompileCommand` can exclude a method only from both compilers, so the launcher gives those classes a node limit of 1: the optimizing compiler gives up at once, and the method keeps the code of the first.
 
+The first list named single classes, and most of the work moved to their callers, which inlined them. `dontinline` stopped that, but delayed the main thread by 0.1 to 0.2 s.
+So the list now has whole packages, except the classes that execute method handles. Two runs with the final options, in which the nodes swapped them:
+
+| CPU seconds of a node | Default | Final options |
+|---|---|---|
+| Optimizing compiler, until a new cluster serves | 2.1, 2.2 | 0.7, 0.7 |
+| Both compilers, in a restart: reader | 8.6, 8.3, 8.6 | 6.6, 6.4, 5.4 |
+| Storage node | 6.1, 5.7, 5.7 | 3.8, 3.6, 3.5 |
+| Gateway | 3.9, 3.9, 3.9 | 2.2, 2.2, 2.2 |
+| All other threads of a reader, in that restart | 12.1, 11.1, 10.7 | 12.4, 12.8, 11.0 |
+| Steady: a gateway's user time per message, us | 1.51, 1.89, 1.83 | 1.53, 1.58, 1.80 |
+
+In the last two rows, the runs had different amounts of work. The first run has the first value of the default and the first two of the final options.
+
 ## What failed
 
 - **A codec on arrays.** The codec is 18% of a gateway's loop, and a reader's first checkpoint discards it, because stored formats use another subclass of `ByteBuf`. So all fields went through two final classes with a buffer of 4 or 8 KiB.
