@@ -121,9 +121,14 @@ class RunningCallScenarioTest {
     cluster.runFor(Duration.ofSeconds(80));
     String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
 
-    assertThat(awaitFailure(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT))))
-        .isInstanceOfSatisfying(
-            OutcomeUnknownException.class, unknown -> assertThat(unknown.isForgotten()).isTrue());
+    var unknown =
+        (OutcomeUnknownException)
+            awaitFailure(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT)));
+    var lookup =
+        (OutcomeUnknownException)
+            awaitFailure(second.resolveOutcome(OPTIONS, unknown.getTransactionId()));
+
+    assertThat(List.of(unknown, lookup)).allMatch(OutcomeUnknownException::isForgotten);
     assertThat(countSales()).isOne();
   }
 

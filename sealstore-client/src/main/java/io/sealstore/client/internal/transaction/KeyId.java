@@ -81,6 +81,14 @@ record KeyId(RequestKey key, OptionalLong fingerprint, long logId) {
     return new KeyId(key.limitRepeats(start.millis(), start.position()), fingerprint, currentLogId);
   }
 
+  /** Returns this id with a limit that has passed, so that no lookup denies an expired commit. */
+  KeyId toEndedId(long currentLogId) {
+    var endedKey =
+        new RequestKey(
+            key.name(), key.lifetimeMillis(), /* deadlineMillis= */ 1, /* firstCallPosition= */ 1);
+    return new KeyId(endedKey, fingerprint, currentLogId);
+  }
+
   /**
    * Returns whether the key's {@code record} aborts every copy of this request. One that expires
    * before the deadline is of a call with another deadline, and only delays them.

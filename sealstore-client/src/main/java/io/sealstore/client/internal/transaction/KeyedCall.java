@@ -325,7 +325,8 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
             + key.name()
             + " has committed or was refused, and the readers no longer know which;"
             + " read the request's records";
-    reportUnknownOutcome(formatKeyId(), detail, /* isForgotten= */ true);
+    String endedId = keyId.toEndedId(session.environment.getLogId()).formatId();
+    reportUnknownOutcome(endedId, detail, /* isForgotten= */ true);
   }
 
   /**
