@@ -15,6 +15,8 @@ Taking over within the first pass would save the replay, but would hold two shar
 
 **What remains.** A process that is suspended exactly between a check and its request, for the whole of another restore, still sends that one request. It equals a `sealstore checkpoint`,
 or a gap if its backup's log was ahead of the calendar. Only a fence in the layout servers and readers would exclude that, which is a protocol change for an effect that subscribers must handle anyway.
+A later design, not built, had each request name the epoch that preceded its check, since the replacing restore's gap starts a higher one. It changes four messages, and only moves the window:
+a reader that is suspended instead of the command still accepts the request under its former layout. Replay itself would have to decide these entries.
 
 **Cost.** A takeover replays its backup twice.
 
