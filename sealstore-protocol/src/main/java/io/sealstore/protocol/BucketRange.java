@@ -46,6 +46,13 @@ public record BucketRange(int from, int to) {
     return to - from;
   }
 
+  /** Returns one of {@code partCount} adjacent parts, whose sizes differ by at most one bucket. */
+  public BucketRange getPart(int index, int partCount) {
+    return new BucketRange(
+        from + index * getBucketCount() / partCount,
+        from + (index + 1) * getBucketCount() / partCount);
+  }
+
   /** Returns whether each of these buckets is in at least one of {@code ranges}. */
   public boolean isCoveredBy(List<BucketRange> ranges) {
     int coveredEnd = from;

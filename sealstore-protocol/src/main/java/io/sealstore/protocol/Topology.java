@@ -57,6 +57,23 @@ public record Topology(
     return getNodes(role).stream().filter(node -> !node.isElastic()).toList();
   }
 
+  /**
+   * Returns the part of its shard that the reader {@code nodeId} loads first. If all replicas
+   * restart, they together hold the shard long before each one does. It is empty for another node.
+   */
+  public BucketRange getFirstLoadedBuckets(String nodeId) {
+    List<Node> readers = getNodes(Role.READER);
+    for (Node reader : readers) {
+      if (reader.id().equals(nodeId)) {
+        List<Node> replicas =
+            readers.stream().filter(node -> node.shard() == reader.shard()).toList();
+        return BucketRange.ofShard(reader.shard(), shardCount)
+            .getPart(replicas.indexOf(reader), replicas.size());
+      }
+    }
+    return BucketRange.NONE;
+  }
+
   public List<String> getNodeIds(Role role) {
     return getNodes(role).stream().map(Node::id).toList();
   }

@@ -144,6 +144,28 @@ class LazyLoadScenarioTest {
     assertThat(reader.getCounter("reader_keys")).isPositive().isEqualTo(keyCount);
   }
 
+  /** Large values spread the records evenly over many scans. */
+  @Test
+  void needsNoLookupOnceEachReplicaHasLoadedItsPart() {
+    int recordCount = 10 * RECORD_COUNT;
+    IntStream.range(0, recordCount).forEach(index -> client.commitRecord(index, 3000));
+    runCheckpoint();
+    long totalBytes = reader.getMetric("reader_data_bytes");
+    restartReadersWithSlowScan();
+    cluster.pollUntil(
+        "each reader has two thirds of the data",
+        () ->
+            readers.stream()
+                .allMatch(node -> node.getMetric("reader_data_bytes") > totalBytes * 2 / 3));
+    long lookupCount = sumCounters("reader_file_lookups");
+
+    IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 50));
+
+    assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
+    assertThat(readers).allMatch(node -> node.getCounter("reader_keys") > 0);
+    assertThat(sumCounters("reader_file_lookups")).isEqualTo(lookupCount);
+  }
+
   @Test
   void writesNoCheckpointOfPartlyLoadedRecords() {
     restartReadersWithSlowScan();

@@ -21,6 +21,7 @@ import io.sealstore.transaction.store.ColdPartitions;
 import io.sealstore.transaction.store.PartialStore;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ public final class Checkpoints implements PartitionSource {
   private final EvictionSettings evictionSettings;
   private final NodeHealth health;
   private final BucketRange buckets;
+  private final Supplier<BucketRange> firstLoadedBuckets;
   private final ReleaseTracker releases;
   private final LogTailer tailer;
   private final StateAuditor auditor;
@@ -95,6 +97,8 @@ public final class Checkpoints implements PartitionSource {
     this.evictionSettings = evictionSettings;
     this.health = context.health();
     this.buckets = buckets;
+    this.firstLoadedBuckets =
+        () -> context.getTopology().getFirstLoadedBuckets(environment.getSelf().nodeId());
     this.releases = releases;
     this.tailer = tailer;
     this.auditor = auditor;
@@ -353,7 +357,7 @@ public final class Checkpoints implements PartitionSource {
     fileLoader = new FileLoader(loadServices, currentPlan, getState(), store, loadListener);
     progress.startRestore(catalog.getAnchorOffset());
     updateTrimHold();
-    fileLoader.startLoading();
+    fileLoader.startLoading(firstLoadedBuckets.get());
   }
 
   private void startReplay() {

@@ -90,7 +90,12 @@ final class FileLoader {
         "reader_file_lookups", "Partitions that a read had loaded out of turn");
   }
 
-  void startLoading() {
+  /** The scans of {@code firstBuckets} precede the others. */
+  void startLoading(BucketRange firstBuckets) {
+    List<Source> laterScans =
+        waitingScans.stream().filter(scan -> !scan.buckets().overlaps(firstBuckets)).toList();
+    waitingScans.removeIf(scan -> !scan.buckets().overlaps(firstBuckets));
+    waitingScans.addAll(laterScans);
     if (plan.tables().hasChunks()) {
       finishTables();
     } else {

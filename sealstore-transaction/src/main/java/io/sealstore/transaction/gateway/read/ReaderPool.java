@@ -24,13 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Polls the readers, and chooses which of them serve each shard and which send verdicts. The shards
  * are cut wherever the range of a reader starts or ends, so while the shard count changes, readers
- * with old and new ranges serve side by side.
+ * with old and new ranges serve side by side. While several replicas load, they are also cut into
+ * the parts that each one loads first.
  */
 public final class ReaderPool {
   /** With two sources, the pause or crash of one delays no commit. */
@@ -102,7 +102,7 @@ public final class ReaderPool {
       if (reader.isServing
           && reader.buckets.contains(buckets)
           && !excludedReaders.contains(reader)
-          && isPreferable(reader, best)) {
+          && isPreferable(reader, best, buckets)) {
         best = reader;
       }
     }
@@ -114,7 +114,7 @@ public final class ReaderPool {
     int bestShard = 0;
     for (int shard = 1; shard < chosenReaders.length; shard++) {
       RemoteReader reader = chosenReaders[shard];
-      if (reader != null && isPreferable(reader, chosenReaders[bestShard])) {
+      if (reader != null && isPreferable(reader, chosenReaders[bestShard], BucketRange.ALL)) {
         bestShard = shard;
       }
     }
@@ -231,6 +231,7 @@ public final class ReaderPool {
   private void handleReaderProgress(Peer sender, ReaderProgress progress) {
     RemoteReader reader = readersByPeer.get(sender);
     if (reader != null) {
+      boolean wasServingWhileLoading = reader.isServingWhileLoading();
       reader.hasNewReport = true;
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
@@ -244,7 +245,8 @@ public final class ReaderPool {
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());
       updateFullReaders();
-      if (!progress.buckets().equals(reader.buckets)) {
+      if (!progress.buckets().equals(reader.buckets)
+          || reader.isServingWhileLoading() != wasServingWhileLoading) {
         reader.buckets = progress.buckets();
         cutShards();
       }
@@ -266,6 +268,8 @@ public final class ReaderPool {
     }
     Set<String> localIds = context.listLocalNodeIds(Role.READER);
     readers.forEach(reader -> reader.isInOtherSite = !localIds.contains(reader.nodeId));
+    readers.forEach(
+        reader -> reader.firstLoadedBuckets = topology.getFirstLoadedBuckets(reader.nodeId));
     cutShards();
   }
 
@@ -274,8 +278,18 @@ public final class ReaderPool {
   }
 
   private void cutShards() {
+    List<BucketRange> ranges = new ArrayList<>(List.of(BucketRange.ALL));
+    Map<BucketRange, RemoteReader> loadingReaders = new HashMap<>();
+    for (RemoteReader reader : readers) {
+      ranges.add(reader.buckets);
+      RemoteReader replica =
+          reader.isServingWhileLoading() ? loadingReaders.put(reader.buckets, reader) : null;
+      if (replica != null) {
+        ranges.addAll(List.of(reader.firstLoadedBuckets, replica.firstLoadedBuckets));
+      }
+    }
     int[] boundaries =
-        Stream.concat(Stream.of(BucketRange.ALL), readers.stream().map(reader -> reader.buckets))
+        ranges.stream()
             .flatMapToInt(range -> IntStream.of(range.from(), range.to()))
             .sorted()
             .distinct()
@@ -293,7 +307,7 @@ public final class ReaderPool {
     RemoteReader reader = readersByPeer.get(peer);
     if (reader != null) {
       reader.isServing = false;
-      chooseReaders();
+      cutShards();
     }
   }
 
@@ -307,7 +321,7 @@ public final class ReaderPool {
       }
       int lastShard = getShard(reader.buckets.to() - 1);
       for (int shard = getShard(reader.buckets.from()); shard <= lastShard; shard++) {
-        if (isPreferable(reader, chosenReaders[shard])) {
+        if (isPreferable(reader, chosenReaders[shard], shardRanges[shard])) {
           chosenReaders[shard] = reader;
         }
       }
@@ -324,9 +338,15 @@ public final class ReaderPool {
     return false;
   }
 
-  private static boolean isPreferable(RemoteReader reader, @Nullable RemoteReader other) {
+  private static boolean isPreferable(
+      RemoteReader reader, @Nullable RemoteReader other, BucketRange buckets) {
     if (other == null || reader.getHealth() != other.getHealth()) {
       return other == null || reader.isHealthierThan(other);
+    }
+    if (reader.getHealth() == Health.LOADING
+        && reader.firstLoadedBuckets.contains(buckets)
+            != other.firstLoadedBuckets.contains(buckets)) {
+      return reader.firstLoadedBuckets.contains(buckets);
     }
     return reader.isInOtherSite == other.isInOtherSite
         ? reader.callCount < other.callCount

@@ -34,6 +34,10 @@ public final class RemoteReader {
   boolean isInOtherSite;
 
   BucketRange buckets = BucketRange.NONE;
+
+  /** See {@link io.sealstore.protocol.Topology#getFirstLoadedBuckets}. */
+  BucketRange firstLoadedBuckets = BucketRange.NONE;
+
   long snapshot;
 
   /** A lower bound of its expiry times at {@link #dueSnapshot}. */
@@ -74,6 +78,10 @@ public final class RemoteReader {
       return Health.FAR_BEHIND;
     }
     return lagPollCount < MIN_LAG_POLLS ? Health.CURRENT : Health.LAGGING;
+  }
+
+  boolean isServingWhileLoading() {
+    return isServing && isLoading;
   }
 
   /** Returns whether this reader serves and answers polls. */
