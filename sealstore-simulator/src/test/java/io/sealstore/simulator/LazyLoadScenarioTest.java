@@ -79,6 +79,21 @@ class LazyLoadScenarioTest {
   }
 
   @Test
+  void readsNewPartitionsWithoutLookups() {
+    restartReadersWithSlowScan();
+    List<Key> keys =
+        IntStream.range(0, 200).mapToObj(index -> Key.of("holds", "b" + index)).toList();
+    write(writes -> keys.subList(0, 100).forEach(key -> writes.put(key, new byte[1])));
+
+    assertThat(keys).filteredOn(key -> readValue(key).isPresent()).isEqualTo(keys.subList(0, 100));
+
+    assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
+    // The first lookup in each slice reads its indexes.
+    assertThat(sumCounters("reader_file_lookups")).isLessThan(keys.size() / 4);
+    assertRecordsAreReadable();
+  }
+
+  @Test
   void replaysBeforeItLoads() {
     reader.kill();
     IntStream.range(0, RECORD_COUNT).forEach(index -> client.commitRecord(index, 50));

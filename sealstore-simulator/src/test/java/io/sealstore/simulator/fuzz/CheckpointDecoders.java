@@ -1,5 +1,7 @@
 package io.sealstore.simulator.fuzz;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import com.github.luben.zstd.Zstd;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
@@ -99,7 +101,8 @@ final class CheckpointDecoders {
   }
 
   /**
-   * Returns the file with {@code plain} as the contents of {@code block}, which may be its index.
+   * Returns the file with {@code plain} as the contents of {@code block}, which may be its index or
+   * its filter.
    */
   private static CheckpointFile replaceBlock(
       CheckpointFile file, Block block, byte[] plain, Map<StoredFile, byte[]> contentsByFile) {
@@ -125,11 +128,18 @@ final class CheckpointDecoders {
               RecordCodec.encode(
                   new BlockIndex(index.keys(), endPositions, index.bucketDigests())));
     }
+    int indexBytes = indexFrame.length;
+    if (block.position() > indexPosition) {
+      output.write(contents, block.position(), Integer.BYTES);
+      output.writeBytes(
+          ByteBuffer.allocate(Integer.BYTES).order(LITTLE_ENDIAN).putInt(frame.length).array());
+      indexBytes += output.size() - indexPosition;
+    }
     output.writeBytes(indexFrame);
     StoredFile old = file.stored();
     var stored = new StoredFile(old.uploadOffset(), old.stripeIndex(), output.size(), old.hash());
     contentsByFile.put(stored, output.toByteArray());
-    return new CheckpointFile(stored, file.buckets(), indexFrame.length, file.plainBytes());
+    return new CheckpointFile(stored, file.buckets(), indexBytes, file.plainBytes());
   }
 
   private static List<Block> listBlocks(StoredFile file) {
@@ -137,7 +147,9 @@ final class CheckpointDecoders {
     List<Block> blocks = new ArrayList<>();
     for (int position = 0; position < contents.length; position += blocks.getLast().frameBytes()) {
       int frameBytes = (int) Zstd.findFrameCompressedSize(contents, position);
-      byte[] frame = Arrays.copyOfRange(contents, position, position + frameBytes);
+      boolean isSkippable = Zstd.getFrameContentSize(contents, position) == 0;
+      int framePosition = position + (isSkippable ? 2 * Integer.BYTES : 0);
+      byte[] frame = Arrays.copyOfRange(contents, framePosition, position + frameBytes);
       byte[] plain = Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame));
       blocks.add(new Block(file, position, frameBytes, plain));
     }

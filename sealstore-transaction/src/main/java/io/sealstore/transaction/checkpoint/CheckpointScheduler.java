@@ -463,7 +463,8 @@ final class CheckpointScheduler {
           creditBytes -= visitedBytes;
           stepTimer.arm(0);
         };
-    writers.add(new CheckpointWriter(compressor, settings, plan, copy, onProgress));
+    int version = context.layouts().getLayout().clusterVersion();
+    writers.add(new CheckpointWriter(compressor, settings, plan, copy, version, onProgress));
     startCounter.increment();
     takeoverCounter.add(share.rank > 0 ? 1 : 0);
     stepTimer.arm(0);

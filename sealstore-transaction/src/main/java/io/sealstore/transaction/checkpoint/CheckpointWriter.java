@@ -38,6 +38,7 @@ final class CheckpointWriter {
   private final CheckpointSettings settings;
   private final FileManifest plan;
   private final FileCopy copy;
+  private final int clusterVersion;
   private final FileBuilder builder;
   private final LongConsumer onProgress;
   private Phase phase = Phase.COPYING;
@@ -58,11 +59,13 @@ final class CheckpointWriter {
       CheckpointSettings settings,
       FileManifest plan,
       FileCopy copy,
+      int clusterVersion,
       LongConsumer onProgress) {
     this.compressor = compressor;
     this.settings = settings;
     this.plan = plan;
     this.copy = copy;
+    this.clusterVersion = clusterVersion;
     this.builder = new FileBuilder(plan.header().buckets(), settings.getBlockBytes());
     this.onProgress = onProgress;
   }
@@ -157,7 +160,7 @@ final class CheckpointWriter {
       phase = Phase.FINISHING;
       long[] digests = copy.getBucketDigests();
       compressor.submitTask(() -> {
-        UploadSource finished = builder.finishFile(digests);
+        UploadSource finished = builder.finishFile(digests, clusterVersion);
         compressor.postEvent(() -> handleFinished(finished));
       });
     }

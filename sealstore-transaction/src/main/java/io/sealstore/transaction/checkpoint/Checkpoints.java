@@ -205,6 +205,14 @@ public final class Checkpoints implements PartitionSource {
   }
 
   @Override
+  public void skipAbsentPartition(long partitionHash) {
+    ColdPartitions partitions = getState().coldPartitions();
+    if (fileLoader != null && partitions.isResident(partitionHash) && !partitions.isStalled()) {
+      fileLoader.skipAbsentPartition(partitionHash);
+    }
+  }
+
+  @Override
   public void requestBuckets(BucketRange range) {
     var _ = getEvictor().getLoader().requestBuckets(range, /* isRequired= */ false);
   }

@@ -9,6 +9,8 @@ import io.sealstore.transaction.file.HashRange;
 import io.sealstore.transaction.file.RecordBuffer;
 import io.sealstore.transaction.store.PartialStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +85,7 @@ final class FileLoader {
     this.lookupCounter = getLookupCounter(services.metrics());
     this.expectedDigest = state.store().getDigest();
     plan.listSourcesWithChunks().forEach(source -> store.finishBuckets(source.buckets()));
-    plan.listSourcesWithFiles().forEach(this::addSource);
+    addSources(plan.listSourcesWithFiles());
   }
 
   static Metrics.Counter getLookupCounter(Metrics metrics) {
@@ -96,6 +99,7 @@ final class FileLoader {
         waitingScans.stream().filter(scan -> !scan.buckets().overlaps(firstBuckets)).toList();
     waitingScans.removeIf(scan -> !scan.buckets().overlaps(firstBuckets));
     waitingScans.addAll(laterScans);
+    services.fetcher().setRestoring(true);
     if (plan.tables().hasChunks()) {
       finishTables();
     } else {
@@ -114,6 +118,15 @@ final class FileLoader {
     }
     scansByBuckets.values().forEach(Fetch::cancel);
     lookupsByHash.values().forEach(Fetch::cancel);
+    services.fetcher().setRestoring(false);
+  }
+
+  /** Spares a new partition its lookup. */
+  void skipAbsentPartition(long partitionHash) {
+    if (!lookupsByHash.containsKey(partitionHash)
+        && services.fetcher().isKnownAbsent(getLayers(partitionHash), partitionHash)) {
+      store.finishPartition(partitionHash);
+    }
   }
 
   void requestPartition(long partitionHash) {
@@ -121,8 +134,7 @@ final class FileLoader {
       return;
     }
     lookupCounter.increment();
-    var entry = sourcesByFirstBucket.floorEntry(BucketRange.getBucket(partitionHash));
-    List<CheckpointFile> layers = getLayers(Objects.requireNonNull(entry).getValue());
+    List<CheckpointFile> layers = getLayers(partitionHash);
     Runnable onFinished =
         () -> {
           lookupsByHash.remove(partitionHash);
@@ -173,16 +185,36 @@ final class FileLoader {
     return store.computeLoadedDigest() == expectedDigest;
   }
 
-  private void addSource(Source source) {
+  /**
+   * Concurrent scans are in different slices, whose files are likely to be on different stripes.
+   */
+  private void addSources(List<Source> sources) {
+    sources.forEach(source -> sourcesByFirstBucket.put(source.buckets().from(), source));
+    for (List<Source> group :
+        sources.stream().gather(Gatherers.windowFixed(MAX_SCAN_COUNT)).toList()) {
+      Queue<Iterator<Source>> slices = new ArrayDeque<>();
+      group.forEach(source -> slices.add(divideSource(source).iterator()));
+      while (!slices.isEmpty()) {
+        Iterator<Source> scans = slices.remove();
+        waitingScans.add(scans.next());
+        if (scans.hasNext()) {
+          slices.add(scans);
+        }
+      }
+    }
+  }
+
+  private List<Source> divideSource(Source source) {
     BucketRange buckets = source.buckets();
-    sourcesByFirstBucket.put(buckets.from(), source);
+    List<Source> scans = new ArrayList<>();
     long scanBytes = (long) STEPS_PER_SCAN * services.settings().stepBytes();
     int count = Math.clamp(estimatePlainBytes(source) / scanBytes, 1, buckets.getBucketCount());
     for (int index = 0; index < count; index++) {
       int from = buckets.from() + index * buckets.getBucketCount() / count;
       int to = buckets.from() + (index + 1) * buckets.getBucketCount() / count;
-      waitingScans.add(new Source(new BucketRange(from, to), source.checkpoint()));
+      scans.add(new Source(new BucketRange(from, to), source.checkpoint()));
     }
+    return scans;
   }
 
   private void finishTables() {
@@ -210,6 +242,11 @@ final class FileLoader {
     return getLayers(source).stream()
         .mapToLong(layer -> layer.estimatePlainBytes(source.buckets()))
         .sum();
+  }
+
+  private List<CheckpointFile> getLayers(long partitionHash) {
+    var entry = sourcesByFirstBucket.floorEntry(BucketRange.getBucket(partitionHash));
+    return getLayers(Objects.requireNonNull(entry).getValue());
   }
 
   private static List<CheckpointFile> getLayers(Source source) {

@@ -18,11 +18,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,7 +38,17 @@ import org.slf4j.LoggerFactory;
  */
 final class LayerFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(LayerFetcher.class);
-  private static final int MAX_LOOKUP_COUNT = 32;
+
+  // The running lookups of reads are as many as fill their lane, within these bounds.
+  private static final int MIN_LOOKUP_COUNT = 32;
+  private static final int MAX_LOOKUP_COUNT = 256;
+
+  /** A restore's scans read each byte once, so its lookups get only this part of their lane. */
+  private static final int RESTORE_LANE_DIVISOR = 4;
+
+  /** The filters of about 60 million partitions. Further files are read without theirs. */
+  private static final long MAX_FILTER_BYTES = 128 << 20;
+
   private static final int STEPS_PER_READ = 2;
   private static final int READS_PER_LANE = 8;
 
@@ -51,13 +62,16 @@ final class LayerFetcher {
   private record Lane(Worker worker, RangeReader reader) {}
 
   private final int stepBytes;
+  private final long laneBytes;
   private final MissingFiles missingFiles;
   private final Lane lookupLane;
   private final Lane scanLane;
   private final Map<CheckpointFile, BlockIndex> indexesByFile = new HashMap<>();
   private final Map<CheckpointFile, List<Fetch>> waitersByIndexFile = new HashMap<>();
-  private final Set<Fetch> waitingLookups = new LinkedHashSet<>();
-  private final Set<Fetch> runningLookups = new LinkedHashSet<>();
+  private final SequencedMap<Fetch, HashRange> waitingLookups = new LinkedHashMap<>();
+  private long runningLookupBytes;
+  private long filterBytes;
+  private boolean isRestoring;
   private long stepCount;
 
   LayerFetcher(
@@ -69,7 +83,7 @@ final class LayerFetcher {
       Worker scanWorker) {
     this.stepBytes = stepBytes;
     this.missingFiles = missingFiles;
-    long laneBytes = (long) READS_PER_LANE * STEPS_PER_READ * stepBytes;
+    this.laneBytes = (long) READS_PER_LANE * STEPS_PER_READ * stepBytes;
     this.lookupLane = new Lane(lookupWorker, new RangeReader(environment, reader, laneBytes));
     this.scanLane = new Lane(scanWorker, new RangeReader(environment, reader, laneBytes));
   }
@@ -104,12 +118,21 @@ final class LayerFetcher {
             onFinished,
             onMissing);
     if (isQueued) {
-      waitingLookups.add(fetch);
+      waitingLookups.put(fetch, range);
       startLookups();
     } else {
       fetch.readIndexes();
     }
     return fetch;
+  }
+
+  /** Returns whether the indexes in memory show that no layer has the partition. */
+  boolean isKnownAbsent(List<CheckpointFile> layers, long partitionHash) {
+    return estimateBytes(layers, new HashRange(partitionHash, partitionHash)) == 0;
+  }
+
+  void setRestoring(boolean newIsRestoring) {
+    isRestoring = newIsRestoring;
   }
 
   /** As {@link #fetchPartition}, for many partitions. */
@@ -156,15 +179,32 @@ final class LayerFetcher {
   /** Forgets the indexes of all other files. A running fetch keeps those that it uses. */
   void retainFiles(Set<CheckpointFile> files) {
     indexesByFile.keySet().retainAll(files);
+    filterBytes = indexesByFile.values().stream().mapToLong(BlockIndex::getFilterBytes).sum();
   }
 
   private void startLookups() {
-    while (runningLookups.size() < MAX_LOOKUP_COUNT && !waitingLookups.isEmpty()) {
-      Fetch lookup = waitingLookups.iterator().next();
-      waitingLookups.remove(lookup);
-      runningLookups.add(lookup);
+    long maxBytes = isRestoring ? laneBytes / RESTORE_LANE_DIVISOR : laneBytes;
+    while (runningLookupBytes < maxBytes && !waitingLookups.isEmpty()) {
+      Map.Entry<Fetch, HashRange> next = waitingLookups.pollFirstEntry();
+      Fetch lookup = next.getKey();
+      lookup.reservedBytes =
+          Math.clamp(
+              estimateBytes(lookup.files, next.getValue()),
+              Math.ceilDiv(laneBytes, MAX_LOOKUP_COUNT),
+              Math.ceilDiv(laneBytes, MIN_LOOKUP_COUNT));
+      runningLookupBytes += lookup.reservedBytes;
       lookup.readIndexes();
     }
+  }
+
+  /** A file whose index is not in memory counts whole. */
+  private long estimateBytes(List<CheckpointFile> files, HashRange range) {
+    long sizeBytes = 0;
+    for (CheckpointFile file : files) {
+      BlockIndex index = indexesByFile.get(file);
+      sizeBytes += index == null ? file.stored().sizeBytes() : index.countBytes(range);
+    }
+    return sizeBytes;
   }
 
   private void readIndex(CheckpointFile file, Fetch waiter) {
@@ -185,7 +225,9 @@ final class LayerFetcher {
     if (frame.length == 0) {
       waiters.forEach(waiter -> waiter.reportMissingFile(file.getIndexRange()));
     } else {
-      BlockIndex index = BlockIndex.decodeIndex(file, frame);
+      BlockIndex decoded = BlockIndex.decodeIndex(file, frame);
+      BlockIndex index = filterBytes < MAX_FILTER_BYTES ? decoded : decoded.removeFilter();
+      filterBytes += index.getFilterBytes();
       indexesByFile.put(file, index);
       waiters.forEach(waiter -> waiter.addIndex(file, index));
     }
@@ -193,7 +235,10 @@ final class LayerFetcher {
 
   /** The blocks of one cursor, which are read ahead of it. */
   private record BlockStream(
-      BlockCursor cursor, Iterator<FileRange> ranges, Queue<CompletableFuture<byte[]>> reads) {}
+      BlockCursor cursor,
+      Iterator<FileRange> ranges,
+      int maxReadCount,
+      Queue<CompletableFuture<byte[]>> reads) {}
 
   /** A fetch in progress. */
   final class Fetch {
@@ -211,6 +256,9 @@ final class LayerFetcher {
     private boolean isInStep;
 
     private boolean isEnded;
+
+    /** Its part of {@link #runningLookupBytes}. */
+    private long reservedBytes;
 
     private Fetch(
         Lane lane,
@@ -231,7 +279,9 @@ final class LayerFetcher {
     void cancel() {
       isEnded = true;
       waitingLookups.remove(this);
-      if (runningLookups.remove(this)) {
+      if (reservedBytes > 0) {
+        runningLookupBytes -= reservedBytes;
+        reservedBytes = 0;
         startLookups();
       }
     }
@@ -260,9 +310,14 @@ final class LayerFetcher {
       indexes.put(file, index);
       if (indexes.size() == files.size() && !isEnded) {
         scan = scanFactory.apply(this::getIndex);
+        // Each layer reads ahead by its share of the bytes, since the merge consumes them so.
+        long totalBytes = scan.listCursors().stream().mapToLong(BlockCursor::countBytes).sum();
         for (BlockCursor cursor : scan.listCursors()) {
           List<FileRange> ranges = cursor.listRanges(STEPS_PER_READ * stepBytes);
-          streams.add(new BlockStream(cursor, ranges.iterator(), new ArrayDeque<>()));
+          if (!ranges.isEmpty()) {
+            int readCount = (int) Math.ceilDiv(READS_PER_LANE * cursor.countBytes(), totalBytes);
+            streams.add(new BlockStream(cursor, ranges.iterator(), readCount, new ArrayDeque<>()));
+          }
         }
         streams.forEach(this::readAhead);
         continueScan();
@@ -270,8 +325,7 @@ final class LayerFetcher {
     }
 
     private void readAhead(BlockStream stream) {
-      int maxReadCount = Math.ceilDiv(READS_PER_LANE, streams.size());
-      while (stream.reads().size() < maxReadCount && stream.ranges().hasNext()) {
+      while (stream.reads().size() < stream.maxReadCount() && stream.ranges().hasNext()) {
         FileRange range = stream.ranges().next();
         var frames = new CompletableFuture<byte[]>();
         stream.reads().add(frames);

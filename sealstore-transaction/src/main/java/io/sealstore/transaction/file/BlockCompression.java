@@ -7,12 +7,18 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.sealstore.protocol.codec.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Converts between the blocks of a file and their Zstandard frames. */
 final class BlockCompression {
+  static final int SKIP_HEADER_BYTES = 2 * Integer.BYTES;
+
+  private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
+
   /** Higher levels gain nothing on random values, and take longer. */
   private static final int LEVEL = -1;
 
@@ -68,6 +74,28 @@ final class BlockCompression {
     } finally {
       DECOMPRESSORS.add(decompressor);
     }
+  }
+
+  /**
+   * Returns the size of the frame at the start of {@code bytes}.
+   *
+   * @throws MalformedDataException if there is none
+   */
+  static int measureFrame(byte[] bytes) {
+    try {
+      return Math.toIntExact(Zstd.findFrameCompressedSize(bytes));
+    } catch (ZstdException | IndexOutOfBoundsException e) {
+      throw new MalformedDataException("an index is no Zstandard frame: " + e, e);
+    }
+  }
+
+  /** Returns the header with which Zstandard skips the {@code sizeBytes} after it. */
+  static byte[] encodeSkipHeader(int sizeBytes) {
+    return ByteBuffer.allocate(SKIP_HEADER_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(SKIPPABLE_FRAME_MAGIC)
+        .putInt(sizeBytes)
+        .array();
   }
 
   private static boolean isValidSize(long plainBytes) {

@@ -46,6 +46,11 @@ public final class BlockCursor {
     return ranges;
   }
 
+  /** Returns the size of the ranges that {@link #listRanges} returns. */
+  public long countBytes() {
+    return index.getPosition(endBlock) - index.getPosition(fetchedEndBlock);
+  }
+
   /** Takes the bytes of {@link #findNextRange}. */
   public void setFrames(byte[] bytes) {
     frames = bytes;

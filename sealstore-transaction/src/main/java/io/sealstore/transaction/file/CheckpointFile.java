@@ -4,15 +4,15 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.StoredFile;
 
 /**
- * An immutable file of a checkpoint. Each block, and the index, is one Zstandard frame with a
- * checksum.
+ * An immutable file of a checkpoint. Each block, the index and the filter is one Zstandard frame
+ * with a checksum.
  *
  * <pre>
- * file = block*, BlockIndex
+ * file = block*, BlockIndex, [PartitionFilter]
  * </pre>
  *
  * @param buckets those whose records it holds, or none for the replay tables
- * @param indexBytes the size of the last frame
+ * @param indexBytes the size of the index and the filter
  * @param plainBytes the size of the blocks before compression
  */
 public record CheckpointFile(

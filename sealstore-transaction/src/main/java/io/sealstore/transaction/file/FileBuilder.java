@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.StoredFile;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 
 /** Builds a {@link CheckpointFile} in memory. One thread at a time uses it. */
@@ -20,6 +21,10 @@ public final class FileBuilder implements AutoCloseable {
   private final LongArrayList endPositions = new LongArrayList();
   private final ByteArray block = new ByteArray();
   private final ByteArray frame = new ByteArray();
+  private final LongArrayList fingerprintEnds = new LongArrayList();
+  private final ByteArray fingerprints = new ByteArray();
+  private long firstHash;
+  private long lastHash;
   private long plainBytes;
   private int indexBytes;
 
@@ -32,7 +37,14 @@ public final class FileBuilder implements AutoCloseable {
   public void addRecords(RecordBuffer buffer) {
     var record = new RecordSlice();
     for (int offset = 0; offset < buffer.records.size; offset += record.getSizeBytes()) {
-      record.wrapRecord(buffer.records.bytes, offset).copyTo(block);
+      long hash = record.wrapRecord(buffer.records.bytes, offset).computePartitionHash();
+      if (block.size == 0) {
+        firstHash = hash;
+      } else if (hash != lastHash) {
+        PartitionFilter.addFingerprint(fingerprints, hash);
+      }
+      lastHash = hash;
+      record.copyTo(block);
       if (block.size >= blockBytes) {
         finishRecordBlock();
       }
@@ -51,15 +63,19 @@ public final class FileBuilder implements AutoCloseable {
   }
 
   /** Adds the index. The result can be read until {@link #close}. */
-  public UploadSource finishFile(long[] bucketDigests) {
+  public UploadSource finishFile(long[] bucketDigests, int clusterVersion) {
     if (block.size > 0) {
       finishRecordBlock();
     }
     byte[] index =
         RecordCodec.encode(
             new BlockIndex(keys.toLongArray(), endPositions.toLongArray(), bucketDigests));
+    long indexPosition = contents.getSizeBytes();
     addFrame(index, 0, index.length);
-    indexBytes = frame.size;
+    if (clusterVersion >= PartitionFilter.FIRST_VERSION && !fingerprintEnds.isEmpty()) {
+      addFilter();
+    }
+    indexBytes = Math.toIntExact(contents.getSizeBytes() - indexPosition);
     return new UploadSource(
         contents.getSizeBytes(),
         FileHash.finishDigest(digest),
@@ -77,9 +93,23 @@ public final class FileBuilder implements AutoCloseable {
   }
 
   private void finishRecordBlock() {
-    long firstHash = new RecordSlice().wrapRecord(block.bytes, 0).computePartitionHash();
     addBlock(firstHash, block.bytes, 0, block.size);
+    fingerprintEnds.addLong(fingerprints.size);
     block.size = 0;
+  }
+
+  private void addFilter() {
+    byte[] filter =
+        RecordCodec.encode(
+            new PartitionFilter(
+                fingerprintEnds.toLongArray(),
+                Arrays.copyOf(fingerprints.bytes, fingerprints.size)));
+    BlockCompression.compressBlock(filter, 0, filter.length, frame);
+    var header = new ByteArray();
+    header.addBytes(
+        BlockCompression.encodeSkipHeader(frame.size), 0, BlockCompression.SKIP_HEADER_BYTES);
+    addContents(header);
+    addContents(frame);
   }
 
   private void addBlock(long key, byte[] bytes, int offset, int sizeBytes) {
@@ -91,7 +121,11 @@ public final class FileBuilder implements AutoCloseable {
 
   private void addFrame(byte[] bytes, int offset, int sizeBytes) {
     BlockCompression.compressBlock(bytes, offset, sizeBytes, frame);
-    digest.update(frame.bytes, 0, frame.size);
-    contents.addBytes(frame);
+    addContents(frame);
+  }
+
+  private void addContents(ByteArray source) {
+    digest.update(source.bytes, 0, source.size);
+    contents.addBytes(source);
   }
 }

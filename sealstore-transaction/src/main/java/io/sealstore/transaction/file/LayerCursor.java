@@ -24,11 +24,9 @@ final class LayerCursor {
   LayerCursor(CheckpointFile file, BlockIndex index, HashRange range, int age) {
     this.age = age;
     this.range = range;
-    // The last block that starts below the range may continue into it.
-    int fromBlock = Math.max(0, index.countBlocksBelow(range.firstHash()) - 1);
-    int endBlock =
-        range.lastHash() == -1 ? index.keys().length : index.countBlocksBelow(range.lastHash() + 1);
-    this.blocks = new BlockCursor(file.stored(), index, fromBlock, endBlock);
+    this.blocks =
+        new BlockCursor(
+            file.stored(), index, index.findFirstBlock(range), index.findEndBlock(range));
   }
 
   Result advanceCursor() {

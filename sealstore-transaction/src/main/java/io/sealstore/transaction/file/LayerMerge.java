@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Yields the records of a range of hashes. For each key, the newest layer that has it decides. */
 public final class LayerMerge implements BlockScan {
@@ -14,6 +15,11 @@ public final class LayerMerge implements BlockScan {
 
   /** The cursors whose next record is not yet known. */
   private final Queue<LayerCursor> consumedCursors = new ArrayDeque<>();
+
+  /** A cursor that precedes the whole heap. Most records follow one of the same layer. */
+  private @Nullable LayerCursor firstCursor;
+
+  private int lastOutputBytes;
 
   /** {@code layers} are oldest first. */
   public LayerMerge(
@@ -34,8 +40,10 @@ public final class LayerMerge implements BlockScan {
   @Override
   public RecordBuffer runStep(int maxBytes) {
     var output = new RecordBuffer();
-    for (int visitedBytes = 0; advanceCursors() && visitedBytes < maxBytes && !heap.isEmpty(); ) {
-      LayerCursor newest = heap.remove();
+    var _ = output.records.reserveBytes(lastOutputBytes + lastOutputBytes / 8);
+    for (int visitedBytes = 0; advanceCursors() && visitedBytes < maxBytes && !isFinished(); ) {
+      LayerCursor newest = firstCursor == null ? heap.remove() : firstCursor;
+      firstCursor = null;
       if (!newest.record.isTombstone()) {
         newest.record.copyTo(output.records);
       }
@@ -45,19 +53,20 @@ public final class LayerMerge implements BlockScan {
         consumedCursors.add(heap.remove());
       }
     }
+    lastOutputBytes = Math.min(output.records.size, maxBytes);
     return output;
   }
 
   @Override
   public boolean isFinished() {
-    return heap.isEmpty() && consumedCursors.isEmpty();
+    return firstCursor == null && heap.isEmpty() && consumedCursors.isEmpty();
   }
 
   /** Returns false if a cursor needs frames. */
   private boolean advanceCursors() {
     while (!consumedCursors.isEmpty()) {
       switch (consumedCursors.element().advanceCursor()) {
-        case RECORD -> heap.add(consumedCursors.remove());
+        case RECORD -> addCursor(consumedCursors.remove());
         case END -> consumedCursors.remove();
         case NEEDS_FRAMES -> {
           return false;
@@ -65,6 +74,15 @@ public final class LayerMerge implements BlockScan {
       }
     }
     return true;
+  }
+
+  private void addCursor(LayerCursor cursor) {
+    if (consumedCursors.isEmpty()
+        && (heap.isEmpty() || compareCursors(cursor, heap.element()) < 0)) {
+      firstCursor = cursor;
+    } else {
+      heap.add(cursor);
+    }
   }
 
   private static int compareCursors(LayerCursor left, LayerCursor right) {

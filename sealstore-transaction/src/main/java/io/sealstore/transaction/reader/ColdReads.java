@@ -20,6 +20,7 @@ import io.sealstore.transaction.store.ColdPartitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,9 @@ final class ColdReads {
     List<Waiter<ReadQuery>> readyReads = new ArrayList<>(reads.size());
     for (int index = 0; index < reads.size(); index++) {
       HeldRead read = reads.get(index);
+      if (index >= firstArrivalIndex && !state.isLoaded()) {
+        visitMissingPartitions(state, read, source.get()::skipAbsentPartition);
+      }
       Waiter<ReadQuery> ready = tryAdmitRead(state, read);
       if (ready != null) {
         readyReads.add(ready);
@@ -124,7 +128,7 @@ final class ColdReads {
       } else {
         heldReads.add(read);
         if (index >= firstArrivalIndex) {
-          requestPartitions(state, listKeys(read.waiter.request));
+          visitMissingPartitions(state, read, source.get()::requestPartition);
         }
       }
     }
@@ -206,10 +210,11 @@ final class ColdReads {
         read.waiter.request.limitTableScan(state.getAppliedSnapshot(), end));
   }
 
-  private void requestPartitions(ShardState state, List<Key> keys) {
-    for (Key key : keys) {
+  private static void visitMissingPartitions(
+      ShardState state, HeldRead read, LongConsumer visitor) {
+    for (Key key : listKeys(read.waiter.request)) {
       if (!state.isResident(key.getPartitionHash())) {
-        source.get().requestPartition(key.getPartitionHash());
+        visitor.accept(key.getPartitionHash());
       }
     }
   }

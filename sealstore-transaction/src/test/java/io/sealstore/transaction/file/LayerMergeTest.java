@@ -7,6 +7,7 @@ import io.sealstore.Key;
 import io.sealstore.log.client.UploadSource;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.runtime.Metrics;
@@ -19,6 +20,7 @@ import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ class LayerMergeTest {
   private final Random markRandom = new Random(0);
   private Random random = new Random(0);
   private long position;
+  private int clusterVersion = PartitionFilter.FIRST_VERSION;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 100);
@@ -58,6 +61,7 @@ class LayerMergeTest {
       for (int round = 0; round < 10; round++) {
         writeRecords(store, 1 + random.nextInt(100));
         long startSnapshot = position;
+        clusterVersion = PartitionFilter.FIRST_VERSION - (round < seed % 5 ? 1 : 0);
         if (!store.hasDeletedKeys(BucketRange.ALL, baseSnapshot)
             || !tryAddLayer(store, baseSnapshot)) {
           layers.clear();
@@ -87,6 +91,35 @@ class LayerMergeTest {
     }
 
     assertDetectsDamage(() -> computeDigest(HashRange.ofBuckets(BucketRange.ALL)));
+  }
+
+  @Test
+  void readsOnlyBlocksThatHavePartition() {
+    int partitionCount = 10_000;
+    BlockIndex index = addLayerOfPartitions(partitionCount);
+
+    assertThat(countBlocks(index, 0, partitionCount)).isBetween(partitionCount, partitionCount + 2);
+    assertThat(countBlocks(index, partitionCount, 2 * partitionCount)).isLessThan(30);
+  }
+
+  /** Versions 4 and 5 decompress the whole range of the index, into the size of its first frame. */
+  @Test
+  void storesFilterWhereEarlierVersionsSkipIt() {
+    BlockIndex index = addLayerOfPartitions(/* partitionCount= */ 1000);
+    byte[] frames = readRange(layers.getFirst().getIndexRange());
+    var plain = new ByteArray();
+
+    BlockCompression.decompressFrame(frames, 0, frames.length, plain);
+
+    assertThat(index.getFilterBytes()).isPositive();
+    assertThat(Arrays.copyOf(plain.bytes, plain.size)).isEqualTo(RecordCodec.encode(index));
+  }
+
+  @Test
+  void storesNoFilterBelowItsClusterVersion() {
+    clusterVersion = PartitionFilter.FIRST_VERSION - 1;
+
+    assertThat(addLayerOfPartitions(/* partitionCount= */ 1000).getFilterBytes()).isZero();
   }
 
   @Test
@@ -143,6 +176,29 @@ class LayerMergeTest {
     }
   }
 
+  /** A block has 100 of them. */
+  private BlockIndex addLayerOfPartitions(int partitionCount) {
+    var records = new RecordBuffer();
+    IntStream.range(0, partitionCount)
+        .mapToObj(LayerMergeTest::getPartition)
+        .sorted(Comparator.comparing(Key::getPartitionHash, Long::compareUnsigned))
+        .forEach(key -> records.applyMutation(++position, key, new byte[64]));
+    try (var builder = new FileBuilder(BucketRange.ALL, /* blockBytes= */ 10_000)) {
+      builder.addRecords(records);
+      addLayer(builder, new long[BucketRange.BUCKET_COUNT]);
+    }
+    return readIndex(layers.getLast());
+  }
+
+  /** Returns the blocks that the lookups of the partitions in a range of indexes read. */
+  private static int countBlocks(BlockIndex index, int fromIndex, int toIndex) {
+    return IntStream.range(fromIndex, toIndex)
+        .mapToLong(partition -> getPartition(partition).getPartitionHash())
+        .mapToObj(hash -> new HashRange(hash, hash))
+        .mapToInt(range -> index.findEndBlock(range) - index.findFirstBlock(range))
+        .sum();
+  }
+
   private static Replayer createReplayer() {
     return new Replayer(new ReplayFormat(4, 20, 600, 10, 100, 4), BucketRange.ALL, new Metrics());
   }
@@ -178,7 +234,7 @@ class LayerMergeTest {
   }
 
   private void addLayer(FileBuilder builder, long[] bucketDigests) {
-    UploadSource upload = builder.finishFile(bucketDigests);
+    UploadSource upload = builder.finishFile(bucketDigests, clusterVersion);
     CheckpointFile file =
         builder.describeFile(new StoredFile(position, 0, upload.sizeBytes(), upload.hash()));
     upload
