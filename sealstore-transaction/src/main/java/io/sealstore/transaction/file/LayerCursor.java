@@ -10,6 +10,8 @@ final class LayerCursor {
     END
   }
 
+  private static final int AGE_BITS = 20;
+
   /** 0 for the newest of the layers that are merged. */
   final int age;
 
@@ -20,6 +22,16 @@ final class LayerCursor {
   private final HashRange range;
   private final ByteArray block = new ByteArray();
   private int nextOffset;
+  private int lastOffset;
+
+  // The first 16 bytes of the sort key, which decide most comparisons within a partition.
+  private long firstWord;
+  private long secondWord;
+
+  /** Cursors with the same id are known to have the same prefix. Equal hashes do not prove that. */
+  private long prefixId;
+
+  private long partitionCount;
 
   LayerCursor(CheckpointFile file, BlockIndex index, HashRange range, int age) {
     this.age = age;
@@ -41,19 +53,39 @@ final class LayerCursor {
         blocks.readBlock(block);
         nextOffset = 0;
       }
-      partitionHash = record.wrapRecord(block.bytes, nextOffset).computePartitionHash();
+      record.wrapRecord(block.bytes, nextOffset);
+      if (nextOffset == 0 || !record.hasPrefixOf(lastOffset)) {
+        partitionHash = record.computePartitionHash();
+        prefixId = ++partitionCount << AGE_BITS | age;
+      }
+      lastOffset = nextOffset;
       if (record.getSizeBytes() > block.size - nextOffset) {
         throw new MalformedDataException(
             "a record at offset=" + nextOffset + " exceeds its block of sizeBytes=" + block.size);
       }
       nextOffset += record.getSizeBytes();
     } while (Long.compareUnsigned(partitionHash, range.firstHash()) < 0);
+    firstWord = record.readSortKeyWord(0);
+    secondWord = record.readSortKeyWord(Long.BYTES);
     return Long.compareUnsigned(partitionHash, range.lastHash()) <= 0 ? Result.RECORD : Result.END;
   }
 
   int compareKey(LayerCursor other) {
-    return partitionHash != other.partitionHash
-        ? Long.compareUnsigned(partitionHash, other.partitionHash)
+    if (partitionHash != other.partitionHash) {
+      return Long.compareUnsigned(partitionHash, other.partitionHash);
+    }
+    if (prefixId != other.prefixId) {
+      if (!record.hasPrefixOf(other.record)) {
+        return record.compareKey(other.record);
+      }
+      prefixId = Math.max(prefixId, other.prefixId);
+      other.prefixId = prefixId;
+    }
+    if (firstWord != other.firstWord) {
+      return Long.compareUnsigned(firstWord, other.firstWord);
+    }
+    return secondWord != other.secondWord
+        ? Long.compareUnsigned(secondWord, other.secondWord)
         : record.compareKey(other.record);
   }
 }

@@ -19,7 +19,8 @@ public final class LayerMerge implements BlockScan {
   /** A cursor that precedes the whole heap. Most records follow one of the same layer. */
   private @Nullable LayerCursor firstCursor;
 
-  private int lastOutputBytes;
+  /** Spares the output of a step its growth. */
+  private long expectedOutputBytes;
 
   /** {@code layers} are oldest first. */
   public LayerMerge(
@@ -29,6 +30,7 @@ public final class LayerMerge implements BlockScan {
           new LayerCursor(layer, getIndex.apply(layer), range, /* age= */ blockCursors.size());
       blockCursors.add(cursor.blocks);
       consumedCursors.add(cursor);
+      expectedOutputBytes = Math.max(expectedOutputBytes, cursor.blocks.countBytes());
     }
   }
 
@@ -40,7 +42,7 @@ public final class LayerMerge implements BlockScan {
   @Override
   public RecordBuffer runStep(int maxBytes) {
     var output = new RecordBuffer();
-    var _ = output.records.reserveBytes(lastOutputBytes + lastOutputBytes / 8);
+    var _ = output.records.reserveBytes((int) Math.min(expectedOutputBytes, maxBytes) / 8 * 9);
     for (int visitedBytes = 0; advanceCursors() && visitedBytes < maxBytes && !isFinished(); ) {
       LayerCursor newest = firstCursor == null ? heap.remove() : firstCursor;
       firstCursor = null;
@@ -53,7 +55,7 @@ public final class LayerMerge implements BlockScan {
         consumedCursors.add(heap.remove());
       }
     }
-    lastOutputBytes = Math.min(output.records.size, maxBytes);
+    expectedOutputBytes = output.records.size;
     return output;
   }
 

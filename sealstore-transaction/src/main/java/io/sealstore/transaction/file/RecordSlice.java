@@ -73,6 +73,43 @@ final class RecordSlice {
     return KeyHashes.hashPartition(bytes, offset + KEY, Key.readPrefixSize(bytes, offset + KEY));
   }
 
+  /** Returns whether the record at {@code otherOffset} of the same array is in this partition. */
+  boolean hasPrefixOf(int otherOffset) {
+    int prefixSize = Key.readPrefixSize(bytes, offset + KEY);
+    return Arrays.equals(
+        bytes,
+        offset + KEY,
+        offset + KEY + prefixSize,
+        bytes,
+        otherOffset + KEY,
+        otherOffset + KEY + prefixSize);
+  }
+
+  boolean hasPrefixOf(RecordSlice other) {
+    return Arrays.equals(
+        bytes,
+        offset + KEY,
+        getSortKeyOffset(),
+        other.bytes,
+        other.offset + KEY,
+        other.getSortKeyOffset());
+  }
+
+  /**
+   * Returns eight bytes of the sort key from {@code index} on, big-endian and padded with zeros.
+   */
+  long readSortKeyWord(int index) {
+    int from = getSortKeyOffset() + index;
+    int end = offset + KEY + getKeySize();
+    if (from >= end) {
+      return 0;
+    }
+    // The header precedes the key, so the array has eight bytes before its end.
+    int missingBytes = Math.max(0, from + Long.BYTES - end);
+    return Long.reverseBytes(Bytes.getLong(bytes, from - missingBytes))
+        << (Byte.SIZE * missingBytes);
+  }
+
   /** Orders the keys that have one partition hash. */
   int compareKey(RecordSlice other) {
     return Arrays.compareUnsigned(
@@ -116,6 +153,10 @@ final class RecordSlice {
         StoredValues.getValueSize(getSizeField()),
         StoredValues.readExpiryMillis(bytes, valueOffset, getSizeField()));
     return prefixOffset;
+  }
+
+  private int getSortKeyOffset() {
+    return offset + KEY + Key.readPrefixSize(bytes, offset + KEY);
   }
 
   private int getSizeField() {

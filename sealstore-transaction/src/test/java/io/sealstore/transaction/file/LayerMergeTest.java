@@ -18,16 +18,20 @@ import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.ChangeCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,11 +40,26 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LayerMergeTest {
   private static final int PARTITION_COUNT = 12;
 
+  /** They differ within and after the words that a cursor keeps, and only in their size. */
+  private static final List<byte[]> LONG_SORT_KEYS =
+      Stream.of(
+              "01",
+              "0100",
+              "ff",
+              "01".repeat(9),
+              "01".repeat(8) + "ff",
+              "01".repeat(17),
+              "01".repeat(16) + "ff")
+          .map(HexFormat.of()::parseHex)
+          .toList();
+
   private final Map<CheckpointFile, byte[]> contentsByFile = new HashMap<>();
   private final List<CheckpointFile> layers = new ArrayList<>();
   private final Map<CheckpointFile, BlockIndex> indexesByFile = new HashMap<>();
   private final Random markRandom = new Random(0);
   private Random random = new Random(0);
+  private IntFunction<byte[]> getSortKey = index -> new byte[] {(byte) index};
+  private int firstPartition;
   private long position;
   private int clusterVersion = PartitionFilter.FIRST_VERSION;
 
@@ -52,7 +71,11 @@ class LayerMergeTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void yieldsExactlyTheRecordsThatLastCursorVisited(long seed) {
-    int maxUndoBytes = seed % 2 == 0 ? 1_000_000 : 1500 + 10 * (int) seed;
+    assertMergesLayers(
+        seed, /* maxUndoBytes= */ seed % 2 == 0 ? 1_000_000 : 1500 + 10 * (int) seed);
+  }
+
+  private void assertMergesLayers(long seed, int maxUndoBytes) {
     random = new Random(seed);
     int deltaCount = 0;
     try (var store = new RecordStore(StoreSettings.ofTinySizes(maxUndoBytes))) {
@@ -91,6 +114,17 @@ class LayerMergeTest {
     }
 
     assertDetectsDamage(() -> computeDigest(HashRange.ofBuckets(BucketRange.ALL)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void mergesPartitionsWithEqualHashesAndLongSortKeys(long seed) {
+    assertThat(getPartition(-1)).isNotEqualTo(getPartition(-2));
+    assertThat(getPartition(-1).getPartitionHash()).isEqualTo(getPartition(-2).getPartitionHash());
+    firstPartition = -4;
+    getSortKey = index -> LONG_SORT_KEYS.get(index - 1);
+
+    assertMergesLayers(seed, /* maxUndoBytes= */ 1_000_000);
   }
 
   @Test
@@ -205,9 +239,9 @@ class LayerMergeTest {
 
   private void writeRecords(RecordStore store, int count) {
     for (int index = 0; index < count; index++) {
-      Key partition = getPartition(random.nextInt(PARTITION_COUNT));
+      Key partition = getPartition(firstPartition + random.nextInt(PARTITION_COUNT));
       int sortKey = random.nextInt(8);
-      Key key = sortKey == 0 ? partition : partition.withSortKey(new byte[] {(byte) sortKey});
+      Key key = sortKey == 0 ? partition : partition.withSortKey(getSortKey.apply(sortKey));
       byte[] value = new byte[random.nextInt(20)];
       random.nextBytes(value);
       store.applyMutation(++position, key, random.nextInt(3) == 0 ? null : value);
@@ -245,8 +279,9 @@ class LayerMergeTest {
   }
 
   private long sumPartitionDigests() {
-    return IntStream.range(0, PARTITION_COUNT)
+    return IntStream.range(firstPartition, firstPartition + PARTITION_COUNT)
         .mapToLong(index -> getPartition(index).getPartitionHash())
+        .distinct()
         .map(hash -> computeDigest(new HashRange(hash, hash)))
         .sum();
   }
@@ -288,7 +323,14 @@ class LayerMergeTest {
     return Arrays.copyOfRange(contentsByFile.get(file), from, from + range.sizeBytes());
   }
 
+  /** The partitions with a negative {@code index} have one hash. */
   private static Key getPartition(int index) {
-    return Key.of("table", "partition-" + index);
+    if (index >= 0) {
+      return Key.of("table", "partition-" + index);
+    }
+    // With these bytes of its secret at offset 16 of 64, XXH3 ignores the next eight.
+    ByteBuffer partitionKey =
+        ByteBuffer.allocate(56).putLong(8, 0xCB79E64ECCC0E578L).putLong(16, index);
+    return Key.of("table", partitionKey.array(), new byte[0]);
   }
 }
