@@ -5,13 +5,24 @@ import static io.sealstore.simulator.SmallDiskClusters.RECORD_BYTES;
 import static io.sealstore.simulator.SmallDiskClusters.RECORD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.FileMessage.FileData;
+import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.Transmission;
+import io.sealstore.transaction.checkpoint.CheckpointEntries;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.checkpoint.FileManifest;
+import io.sealstore.transaction.format.EntryKind;
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,56 +34,128 @@ class SlowWriterScenarioTest {
 
   private static final double MAX_INTERVALS = 2.1;
 
+  /** The files of slices are larger. */
+  private static final int MAX_TABLE_BYTES = 1600;
+
   @AutoClose
   private final SimulatedCluster cluster =
       SmallDiskClusters.createCluster(createSpec(), SimulatedDirectory.SECTOR_BYTES);
 
+  private ScenarioClient client;
+  private int commitCount;
+  private IntConsumer committer =
+      number -> client.commitRecord(number % RECORD_COUNT, RECORD_BYTES);
+
+  @BeforeEach
+  void startCluster() {
+    cluster.startNodes();
+    cluster.waitUntilServing();
+    client = new ScenarioClient(cluster);
+    var _ = commitRecords(2 * RECORD_COUNT, /* readerIndex= */ 0);
+  }
+
+  /** Rule 11: slices follow their tables, although they may be copied earlier. */
+  @AfterEach
+  void checkManifests() {
+    Map<Long, FileManifest> tablesByGeneration = new HashMap<>();
+    for (long offset = 1; offset < cluster.getLogOracle().getEndOffset(); offset++) {
+      byte[] entry = cluster.getLogOracle().getDecision(offset).entry();
+      if (entry == null || EntryKind.of(entry) != EntryKind.FILE_MANIFEST) {
+        continue;
+      }
+      FileManifest manifest = CheckpointEntries.decodeManifest(entry);
+      if (manifest.header().buckets().equals(BucketRange.NONE)) {
+        tablesByGeneration.putIfAbsent(manifest.generation(), manifest);
+        continue;
+      }
+      assertThat(tablesByGeneration).containsKey(manifest.generation());
+      FileManifest tables = tablesByGeneration.get(manifest.generation());
+      assertThat(manifest.header().startOffset())
+          .isGreaterThanOrEqualTo(tables.header().startOffset());
+      assertThat(tables.isFull() && manifest.files().size() > 1).isFalse();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void boundsReplayBesideReplicaThatLags(int slowIndex) {
-    assertBoundedReplay(
-        slowIndex,
-        slowId ->
-            cluster
-                .getNetwork()
-                .holdMessages(sent -> sent.receiverId().equals(slowId))
-                .setDelay(Duration.ofMillis(1500).toNanos()));
+    delayMessages(sent -> sent.receiverId().equals(getReader(slowIndex).getId()), 1500);
+
+    assertThat(commitRecords(6 * RECORD_COUNT, 1 - slowIndex)).isBetween(1.0, MAX_INTERVALS);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void boundsReplayBesideReplicaThatUploadsSlowly(int slowIndex) {
-    assertBoundedReplay(
-        slowIndex,
-        slowId ->
-            cluster
-                .getNetwork()
-                .holdMessages(
-                    sent -> sent.message() instanceof FileData && sent.senderId().equals(slowId))
-                .setDelay(Duration.ofMillis(900).toNanos()));
+    delayMessages(
+        sent ->
+            sent.message() instanceof FileData
+                && sent.senderId().equals(getReader(slowIndex).getId()),
+        900);
+
+    assertThat(commitRecords(6 * RECORD_COUNT, 1 - slowIndex)).isBetween(1.0, MAX_INTERVALS);
   }
 
   @Test
   void boundsReplayWithoutFirstReplica() {
-    assertBoundedReplay(0, slowId -> cluster.getNode(slowId).kill());
+    getReader(0).kill();
+
+    assertThat(commitRecords(6 * RECORD_COUNT, 1)).isBetween(1.0, MAX_INTERVALS);
   }
 
-  private void assertBoundedReplay(int slowIndex, Consumer<String> fault) {
-    cluster.startNodes();
-    cluster.waitUntilServing();
-    var client = new ScenarioClient(cluster);
-    SimulatedNode healthy = cluster.getNodes(Role.READER).get(1 - slowIndex);
-    long maxReplayBytes = 0;
-    for (int index = 0; index < 8 * RECORD_COUNT; index++) {
-      if (index == 2 * RECORD_COUNT) {
-        fault.accept(cluster.getNodes(Role.READER).get(slowIndex).getId());
-      }
-      client.commitRecord(index % RECORD_COUNT, RECORD_BYTES);
-      cluster.runFor(COMMIT_INTERVAL);
-      maxReplayBytes = Math.max(maxReplayBytes, healthy.getMetric("checkpoint_replay_bytes"));
-    }
+  /** One after the other, the tables and the slices would take longer than an interval. */
+  @Test
+  void uploadsSlicesBesideSlowTables() {
+    // Deltas are small, as with most workloads, but none is empty.
+    committer =
+        number -> {
+          boolean isSmall = number % 2 == 1;
+          client.commitRecord(
+              isSmall ? RECORD_COUNT + number % RECORD_COUNT : 0, isSmall ? 600 : 2 * RECORD_BYTES);
+        };
+    var _ = commitRecords(3 * RECORD_COUNT, 1);
+    delayMessages(SlowWriterScenarioTest::offersTables, 6500);
+    delayMessages(sent -> sent.message() instanceof StoreFile, 1200);
 
-    assertThat((double) maxReplayBytes / INTERVAL_BYTES).isBetween(1.0, MAX_INTERVALS);
+    assertThat(commitRecords(6 * RECORD_COUNT, 1)).isBetween(1.0, MAX_INTERVALS);
+  }
+
+  @Test
+  void discardsEarlySlicesThatPrecedeTablesOfOtherWriter() {
+    holdTablesOfFirstReader();
+
+    assertThat(commitRecords(3 * RECORD_COUNT, 1)).isBetween(1.0, MAX_INTERVALS);
+    assertThat(getReader(1).getCounter("checkpoint_abandons")).isPositive();
+  }
+
+  private void holdTablesOfFirstReader() {
+    cluster
+        .getNetwork()
+        .holdMessages(sent -> offersTables(sent) && sent.senderId().equals(getReader(0).getId()));
+  }
+
+  private static boolean offersTables(Transmission sent) {
+    return sent.message() instanceof StoreFile store && store.file().sizeBytes() < MAX_TABLE_BYTES;
+  }
+
+  private void delayMessages(Predicate<Transmission> selector, long delayMillis) {
+    cluster.getNetwork().holdMessages(selector).setDelay(Duration.ofMillis(delayMillis).toNanos());
+  }
+
+  private SimulatedNode getReader(int index) {
+    return cluster.getNodes(Role.READER).get(index);
+  }
+
+  /** Returns the longest log, in intervals, that the reader would have replayed meanwhile. */
+  private double commitRecords(int count, int readerIndex) {
+    long maxReplayBytes = 0;
+    for (int index = 0; index < count; index++) {
+      committer.accept(commitCount++);
+      cluster.runFor(COMMIT_INTERVAL);
+      maxReplayBytes =
+          Math.max(maxReplayBytes, getReader(readerIndex).getMetric("checkpoint_replay_bytes"));
+    }
+    return (double) maxReplayBytes / INTERVAL_BYTES;
   }
 
   private static ClusterSpec createSpec() {

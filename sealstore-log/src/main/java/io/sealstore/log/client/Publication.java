@@ -93,6 +93,7 @@ public final class Publication {
   private List<StoredFile> files = List.of();
   private @Nullable ManifestAppend append;
   private long quorumNanos = Long.MAX_VALUE;
+  private boolean isManifestAllowed = true;
   private boolean isClosed;
 
   Publication(
@@ -114,6 +115,12 @@ public final class Publication {
   public void close() {
     isClosed = true;
     cancelAppend();
+  }
+
+  /** The upload continues without this. It can be withheld only in the event that started it. */
+  public void setManifestAllowed(boolean isAllowed) {
+    isManifestAllowed = isAllowed;
+    appendIfDurable();
   }
 
   boolean isClosed() {
@@ -219,8 +226,9 @@ public final class Publication {
       return;
     }
     quorumNanos = Math.min(quorumNanos, environment.getNanoTime());
-    if (hasCopies(Integer.MAX_VALUE)
-        || environment.getNanoTime() - quorumNanos >= Timing.MAX_LAG_NANOS / 2) {
+    if (isManifestAllowed
+        && (hasCopies(Integer.MAX_VALUE)
+            || environment.getNanoTime() - quorumNanos >= Timing.MAX_LAG_NANOS / 2)) {
       append = new ManifestAppend();
       appender.startAppend(append);
     }

@@ -11,11 +11,11 @@ import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -39,7 +39,7 @@ final class UploadHandler {
   private final Map<Long, PendingRead> reads = new LinkedHashMap<>();
 
   /** The sender of each running download. */
-  private final List<Peer> activeSenders = new ArrayList<>();
+  private final Map<StoredFile, Peer> sendersByFile = new LinkedHashMap<>();
 
   UploadHandler(
       NodeContext context,
@@ -76,12 +76,21 @@ final class UploadHandler {
       startDownload(sender, file);
     } else if (!files.isBusy(file)) {
       offers.put(file, new Offer(sender, environment.getNanoTime()));
+    } else if (awaitsOtherSender(file, sender)) {
+      sendersByFile.replace(file, sender); // Writers that start at one offset have the same file.
     }
+  }
+
+  private boolean awaitsOtherSender(StoredFile file, Peer sender) {
+    long limitNanos = environment.getNanoTime() - Timing.RETRY_INTERVAL_NANOS;
+    return reads.values().stream()
+        .filter(read -> read.request().file().equals(file) && !read.sender().equals(sender))
+        .anyMatch(read -> read.sendNanos() <= limitNanos);
   }
 
   /** A slow writer must not delay the files of others, so it cannot have all downloads. */
   private boolean canStart(Peer sender, StoredFile file) {
-    return Collections.frequency(activeSenders, sender) < FileDownloader.MAX_DOWNLOAD_COUNT
+    return Collections.frequency(sendersByFile.values(), sender) < FileDownloader.MAX_DOWNLOAD_COUNT
         && downloader.canStart(file, FileDownloader.MAX_DOWNLOAD_COUNT + 1);
   }
 
@@ -101,20 +110,21 @@ final class UploadHandler {
   }
 
   private void startDownload(Peer sender, StoredFile file) {
-    activeSenders.add(sender);
+    sendersByFile.put(file, sender);
     downloader.startDownload(
         file,
         (position, sizeBytes, onBytes) -> {
+          Peer source = sendersByFile.getOrDefault(file, sender);
           var request = new ReadUpload(environment.createRequestId(), file, position, sizeBytes);
           reads.put(
               request.requestId(),
-              new PendingRead(sender, request, environment.getNanoTime(), onBytes));
-          sender.send(request);
+              new PendingRead(source, request, environment.getNanoTime(), onBytes));
+          source.send(request);
         },
         isDurable -> {
-          activeSenders.remove(sender);
+          Peer source = Objects.requireNonNullElse(sendersByFile.remove(file), sender);
           if (isDurable) {
-            confirmFile(sender, file);
+            confirmFile(source, file);
           }
           startNextDownload();
         });

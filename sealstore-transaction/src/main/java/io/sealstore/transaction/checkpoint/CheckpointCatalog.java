@@ -150,12 +150,12 @@ final class CheckpointCatalog {
 
   /** Returns whether every bucket has the generation of the newest tables. */
   boolean isComplete() {
-    return listDueSources(BucketRange.ALL).isEmpty();
+    return listDueSources(BucketRange.ALL, getGeneration()).isEmpty();
   }
 
   /**
-   * Returns the files in use. A later manifest that wins has a writer that had replayed the tables
-   * of its generation, or for new tables the whole previous generation.
+   * Returns the files in use. A later slice that wins starts no earlier than the tables of its
+   * generation, and the writer of new tables had replayed the whole previous generation.
    */
   LiveFiles getLiveFiles() {
     if (getGeneration() == 0) {
@@ -188,14 +188,14 @@ final class CheckpointCatalog {
   }
 
   /**
-   * Returns the sources in {@code buckets} that the current generation has yet to replace. Those
-   * that it cannot extend have no checkpoint, and are joined.
+   * Returns the sources in {@code buckets} that {@code generation}, the current or the next one,
+   * has yet to replace. Those that it cannot extend have no checkpoint, and are joined.
    */
-  List<Source> listDueSources(BucketRange buckets) {
+  List<Source> listDueSources(BucketRange buckets, long generation) {
     List<Source> result = new ArrayList<>();
-    boolean isFull = getNewestTables().manifest().isFull();
+    boolean isFull = generation == getGeneration() && getNewestTables().manifest().isFull();
     for (Source source : listSources(buckets)) {
-      if (source.checkpoint().getGeneration() >= getGeneration()) {
+      if (source.checkpoint().getGeneration() >= generation) {
         continue;
       }
       if (!isFull && !source.checkpoint().hasChunks()) {

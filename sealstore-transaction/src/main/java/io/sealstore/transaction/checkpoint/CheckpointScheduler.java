@@ -8,8 +8,6 @@ import io.sealstore.log.client.FilePublisher;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.Role;
-import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
@@ -20,18 +18,21 @@ import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import io.sealstore.transaction.checkpoint.CheckpointWriter.Phase;
 import io.sealstore.transaction.checkpoint.SlicePlanner.Slice;
+import io.sealstore.transaction.checkpoint.WriterShares.Share;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.store.ChangeCursor;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which file this reader writes next. When a checkpoint is due, one reader writes the
- * tables, which are the same on every shard. Then the replicas of each shard divide its slices. A
+ * tables, which are the same on every shard. The replicas of each shard divide its slices, which
+ * are <b>early</b> until the tables' manifest: they are copied and uploaded, but not published. A
  * request or full disks remove the pace, and make the checkpoint a full one.
  */
 final class CheckpointScheduler {
@@ -44,41 +45,20 @@ final class CheckpointScheduler {
   /** A takeover waits longer by the time to write and upload the tables at 20 MB/s. */
   private static final long TAKEOVER_NANOS_PER_BYTE = 50;
 
-  /** Or at 100 MB/s, once the log has grown by {@link #LATE_TABLES_INTERVALS} meanwhile. */
-  private static final long LATE_TAKEOVER_NANOS_PER_BYTE = 10;
+  /** Or at 100 MB/s, once the log has grown by an interval meanwhile. */
+  private static final long LATE_NANOS_PER_BYTE = 10;
 
-  private static final double LATE_TABLES_INTERVALS = 0.5;
+  /** Once the tables have been due for this long, their writer has most probably started them. */
+  private static final double EARLY_SLICE_INTERVALS = 0.05;
+
+  /** The copy of early slices leaves this time for the last upload. */
+  private static final double EARLY_UPLOAD_INTERVALS = 0.2;
 
   /** A replica is slow if it is behind the pace and this reader by this part of its share. */
   private static final double MAX_SHARE_LAG = 0.25;
 
   /** Bounds the burst after a stall. */
   private static final int MAX_CREDIT_STEPS = 16;
-
-  /** The buckets that one replica normally writes, or none for the tables. */
-  private static final class Share {
-    final BucketRange buckets;
-
-    /** The readers that come before this one. */
-    List<String> predecessorIds;
-
-    final int rank;
-
-    /** Since when a file has been due without a manifest of another reader. */
-    long dueNanos;
-
-    boolean isTakenOver;
-
-    /** Whether this reader writes slices without a wait, until the next tables. */
-    boolean hasSlowOwner;
-
-    Share(BucketRange buckets, List<Topology.Node> predecessors, long nowNanos) {
-      this.buckets = buckets;
-      this.predecessorIds = predecessors.stream().map(Topology.Node::id).toList();
-      this.rank = predecessors.size();
-      this.dueNanos = nowNanos;
-    }
-  }
 
   private final NodeContext context;
   private final Environment environment;
@@ -88,6 +68,7 @@ final class CheckpointScheduler {
   private final LogTailer tailer;
   private final DiskPressureTracker diskPressure;
   private final StateAuditor auditor;
+  private final WriterShares shares;
   private final Supplier<CheckpointedState> currentState;
   private final Supplier<Evictor> currentEvictor;
   private final Worker compressor;
@@ -101,16 +82,18 @@ final class CheckpointScheduler {
   private final Metrics.Counter writtenBytesCounter;
   private final List<CheckpointWriter> writers = new ArrayList<>();
 
-  /** That of the tables, and then those of the shard by rank. */
-  private final List<Share> shares = new ArrayList<>();
-
   private CheckpointPace pace;
   private long checkpointBytes;
   private long requestOffset;
   private long replayBytes;
 
-  /** The last point at which no tables were due. */
-  private LogPoint tablesDuePoint = new LogPoint(0, 0);
+  /** Since when this reader has found the next tables due, or null. */
+  private @Nullable LogPoint tablesDuePoint;
+
+  /** The generation of the slices that are due. It exceeds the catalog's while they are early. */
+  private long sliceGeneration;
+
+  private long markedGeneration;
 
   /** That of the newest tables' manifest. */
   private LogPoint slicesDuePoint = new LogPoint(0, 0);
@@ -141,6 +124,7 @@ final class CheckpointScheduler {
     this.tailer = tailer;
     this.diskPressure = diskPressure;
     this.auditor = auditor;
+    this.shares = new WriterShares(context, buckets, auditor);
     this.compressor = compressor;
     this.currentState = currentState;
     this.currentEvictor = currentEvictor;
@@ -167,8 +151,6 @@ final class CheckpointScheduler {
         "checkpoint_replay_bytes",
         "Log that a restart of this shard would replay",
         () -> replayBytes);
-    createShares();
-    context.topologies().addListener(this::createShares);
   }
 
   void handleRequest(long offset) {
@@ -197,18 +179,9 @@ final class CheckpointScheduler {
       }
     }
     if (catalog.getNewestTables().offset() == offset) {
-      creditBytes = 0; // What a late checkpoint has left would start the next one with a burst.
-      shares.forEach(share -> share.hasSlowOwner = false);
-      slicesDuePoint = getAppliedPoint();
-      reorderTableWriters(isOwn, hasLost);
-      // Every slice of this generation starts later, and is the base of the next one's.
-      ChangeCursor.addMark(currentState.get().store(), Position.getSnapshotAt(offset));
-    }
-    for (Share share : shares) {
-      if (manifest.holdsTables() || (!isOwn && share.buckets.overlaps(covered))) {
-        share.dueNanos = environment.getNanoTime();
-        share.isTakenOver = false;
-      }
+      handleNewTables(manifest, isOwn, hasLost);
+    } else if (!isOwn) {
+      shares.recordSlice(covered);
     }
     // Only the manifest that wins has superseded every writer whose cursor reads these lists.
     if (covered.overlaps(buckets)) {
@@ -250,21 +223,37 @@ final class CheckpointScheduler {
     abandonCounter.add(writers.size());
     List.copyOf(writers).forEach(this::removeWriter);
     discards.cancelAppends();
+    tablesDuePoint = null;
+    markedGeneration = 0;
   }
 
   /**
-   * The reader that wrote the last tables comes first for the next, so a slow reader delays only
-   * one checkpoint. The first reader waits for the second after it has lost to another writer.
+   * Rule 11: a slice is published only if it starts no earlier than the tables of its generation.
+   * Storage nodes delete an older upload, and a full checkpoint extends no layer.
    */
-  private void reorderTableWriters(boolean isOwn, boolean hasLost) {
-    Share share = shares.getFirst();
-    List<String> readerIds = listReaders().stream().map(Topology.Node::id).toList();
-    if (isOwn) {
-      share.predecessorIds = List.of();
-    } else if (share.rank > 0) {
-      share.predecessorIds = readerIds.subList(0, share.rank);
-    } else if (hasLost) {
-      share.predecessorIds = readerIds.stream().skip(1).limit(1).toList();
+  private void handleNewTables(FileManifest tables, boolean isOwn, boolean hasLost) {
+    for (CheckpointWriter writer : List.copyOf(writers)) {
+      if (tables.isFull()
+          || writer.getPlan().header().startOffset() < tables.header().startOffset()) {
+        abandonCounter.increment();
+        removeWriter(writer);
+      } else {
+        writer.allowManifest();
+      }
+    }
+    creditBytes = 0; // What a late checkpoint has left would start the next one with a burst.
+    tablesDuePoint = null;
+    slicesDuePoint = getAppliedPoint();
+    boolean isLate = countTableAge(slicesDuePoint) > CheckpointPace.DEADLINE_INTERVALS;
+    shares.recordTables(isOwn, hasLost, isLate);
+    markGeneration(tables.generation(), slicesDuePoint);
+  }
+
+  /** The slices of {@code generation} start later, and the next deltas hold what follows them. */
+  private void markGeneration(long generation, LogPoint now) {
+    if (markedGeneration < generation) {
+      markedGeneration = generation;
+      ChangeCursor.addMark(currentState.get().store(), Position.getSnapshotAt(now.offset()));
     }
   }
 
@@ -306,47 +295,39 @@ final class CheckpointScheduler {
     boolean hasGrown = grownBytes > 0;
     return requestOffset > newest.getStartOffset()
         || (diskPressure.needsCheckpoint() && (hasGrown || !newest.manifest().isFull()))
-        || (hasGrown && pace.countIntervals(newest.getStart(), now) >= 1)
+        || (hasGrown && countTableAge(now) >= 1)
         || (hasGrown && currentEvictor.get().needsCheckpoint(grownBytes));
   }
 
   private void checkTables(LogPoint now, boolean canWrite) {
-    Share share = shares.getFirst();
-    boolean isDue = canWrite && needsTables(now);
-    if (!isDue) {
-      tablesDuePoint = now;
+    boolean isDue = needsTables(now);
+    if (isDue) {
+      markGeneration(catalog.getGeneration() + 1, now);
     }
+    tablesDuePoint = isDue && canWrite ? Objects.requireNonNullElse(tablesDuePoint, now) : null;
+    double dueIntervals = tablesDuePoint == null ? 0 : pace.countIntervals(tablesDuePoint, now);
+    // Other checkpoints may be full or due only here, and small disks have no space to waste.
+    boolean isEarly =
+        dueIntervals >= EARLY_SLICE_INTERVALS
+            && countTableAge(now) >= 1
+            && hasPace()
+            && !isLimitedByDisks();
+    sliceGeneration = catalog.getGeneration() + (isEarly ? 1 : 0);
     // The readers before this one may have more memory, and so no reason to write the tables.
     long tableBytes =
         currentEvictor.get().isUrgent() ? 0 : currentState.get().replayer().getRowBytes();
-    boolean isLate = pace.countIntervals(tablesDuePoint, now) >= LATE_TABLES_INTERVALS;
-    long writeNanos =
-        tableBytes * (isLate ? LATE_TAKEOVER_NANOS_PER_BYTE : TAKEOVER_NANOS_PER_BYTE);
-    if (updateTurn(share, isDue, writeNanos) && writers.isEmpty()) {
-      startTables(share, now);
+    long timeoutNanos =
+        settings.takeoverDelayNanos()
+            + tableBytes * (dueIntervals < 1 ? TAKEOVER_NANOS_PER_BYTE : LATE_NANOS_PER_BYTE);
+    if (shares.getTableShare().updateTurn(tablesDuePoint != null, timeoutNanos)
+        && writers.stream().noneMatch(writer -> writer.getPlan().holdsTables())) {
+      startTables(shares.getTableShare(), now);
     }
   }
 
-  /** Returns whether this reader should write the next file of {@code share}. */
-  private boolean updateTurn(Share share, boolean isDue, long writeNanos) {
-    long nowNanos = environment.getNanoTime();
-    if (!isDue) {
-      share.dueNanos = nowNanos;
-    }
-    long delayNanos =
-        countAwaitedPredecessors(share) * (settings.takeoverDelayNanos() + writeNanos);
-    share.isTakenOver = isDue && (share.isTakenOver || nowNanos - share.dueNanos >= delayNanos);
-    return share.isTakenOver;
-  }
-
-  /** Two writers may duplicate a file, for which full disks have no space. */
-  private long countAwaitedPredecessors(Share share) {
-    return share.hasSlowOwner && !diskPressure.isFull() ? 0 : countActivePredecessors(share);
-  }
-
-  /** Waiting for a reader that cannot write would lengthen the log that it has to replay. */
-  private long countActivePredecessors(Share share) {
-    return share.predecessorIds.stream().filter(nodeId -> !auditor.isSilent(nodeId)).count();
+  /** Returns whether the due slices precede the manifest of their tables. */
+  private boolean hasEarlySlices() {
+    return sliceGeneration > catalog.getGeneration();
   }
 
   /** Rule 14: a restore replays no part from before the start of the tables. */
@@ -369,19 +350,20 @@ final class CheckpointScheduler {
   /** A reader writes its own share first. It takes over another from the opposite end. */
   private void checkSlices(LogPoint now, boolean canWrite) {
     dueBytes = 0;
-    for (Share share : shares.subList(1, shares.size())) {
+    for (Share share : shares.listSliceShares()) {
+      share.hasSlowOwner &= !diskPressure.isFull(); // Those have no space for a duplicate.
+      // No manifest shows the progress of another reader's early slices.
       List<CheckpointCatalog.Source> sources =
-          canWrite ? catalog.listDueSources(share.buckets) : List.of();
-      long shareDueBytes =
-          sources.stream()
-              .mapToLong(source -> currentState.get().estimateRecordBytes(source.buckets()))
-              .sum();
-      if (!sources.isEmpty() && countAwaitedPredecessors(share) == 1) {
+          canWrite && (!hasEarlySlices() || share.countAwaitedReaders() == 0)
+              ? catalog.listDueSources(share.buckets, sliceGeneration)
+              : List.of();
+      long shareDueBytes = estimateBytes(sources.stream().map(CheckpointCatalog.Source::buckets));
+      if (!sources.isEmpty() && share.countAwaitedReaders() == 1 && !diskPressure.isFull()) {
         share.hasSlowOwner = isOwnerSlow(share, shareDueBytes, now);
       }
       // The owner is not down if it keeps the same pace as this reader.
-      boolean isWaiting = countAwaitedPredecessors(share) > 0 && !share.isTakenOver && dueBytes > 0;
-      if (!updateTurn(share, !sources.isEmpty(), /* writeNanos= */ 0) || isWaiting) {
+      boolean isWaiting = share.countAwaitedReaders() > 0 && !share.isTakenOver && dueBytes > 0;
+      if (!share.updateTurn(!sources.isEmpty(), settings.takeoverDelayNanos()) || isWaiting) {
         share.isTakenOver = false;
         continue;
       }
@@ -394,6 +376,17 @@ final class CheckpointScheduler {
             .ifPresent(slice -> startSlice(share, slice, now));
       }
     }
+    if (hasEarlySlices()) {
+      dueBytes -=
+          estimateBytes(
+              writers.stream()
+                  .filter(writer -> writer.getPhase() != Phase.COPYING)
+                  .map(CheckpointWriter::getBuckets));
+    }
+  }
+
+  private long estimateBytes(Stream<BucketRange> ranges) {
+    return ranges.mapToLong(currentState.get()::estimateRecordBytes).sum();
   }
 
   /** It must also have more slices left than it may be writing. */
@@ -405,6 +398,7 @@ final class CheckpointScheduler {
             ? shareBytes * remainingIntervals / countRemainingIntervals(slicesDuePoint)
             : 0;
     return shareDueBytes > Math.max(pacedBytes, dueBytes) + MAX_SHARE_LAG * shareBytes
+        && share.hasWaited(Timing.RETRY_INTERVAL_NANOS) // Early slices may be about to appear.
         && createPlanner().listSlices(share.buckets, /* isDescending= */ false).size()
             > MAX_WRITER_COUNT;
   }
@@ -413,6 +407,7 @@ final class CheckpointScheduler {
     return new SlicePlanner(
         settings,
         catalog,
+        sliceGeneration,
         currentState.get(),
         buckets,
         currentEvictor.get().getMaxSliceBytes(),
@@ -428,14 +423,15 @@ final class CheckpointScheduler {
     return writers.stream().noneMatch(writer -> writer.getPhase() == Phase.COPYING)
         && (writers.size() < MAX_WRITER_COUNT
             || writers.stream().mapToLong(CheckpointWriter::getFileBytes).sum()
-                < createPlanner().getMaxSliceBytes());
+                < (hasEarlySlices() ? MAX_WRITER_COUNT - 1 : 1)
+                    * createPlanner().getMaxSliceBytes());
   }
 
   private void startSlice(Share share, Slice slice, LogPoint now) {
     var plan =
         new FileManifest(
             createHeader(slice.buckets(), now),
-            catalog.getGeneration(),
+            sliceGeneration,
             /* isFull= */ false,
             slice.baseLayers());
     addWriter(
@@ -464,9 +460,13 @@ final class CheckpointScheduler {
           stepTimer.arm(0);
         };
     int version = context.layouts().getLayout().clusterVersion();
-    writers.add(new CheckpointWriter(compressor, settings, plan, copy, version, onProgress));
+    var writer = new CheckpointWriter(compressor, settings, plan, copy, version, onProgress);
+    if (plan.holdsTables() || !hasEarlySlices()) {
+      writer.allowManifest();
+    }
+    writers.add(writer);
     startCounter.increment();
-    takeoverCounter.add(share.rank > 0 ? 1 : 0);
+    takeoverCounter.add(share.isOwn() ? 0 : 1);
     stepTimer.arm(0);
   }
 
@@ -485,10 +485,8 @@ final class CheckpointScheduler {
       if (writer.getPhase() != Phase.COPYING) {
         continue;
       }
-      int maxStepCount =
-          isPaced ? 1 + (int) (creditBytes / settings.stepBytes()) : Integer.MAX_VALUE;
       if ((creditBytes < 0 && !writer.getPlan().holdsTables())
-          || !writer.continueCopy(maxStepCount)) {
+          || !writer.continueCopy(isPaced ? creditBytes : Double.POSITIVE_INFINITY)) {
         stepTimer.arm(Timing.STEP_DELAY_NANOS);
       }
     }
@@ -506,8 +504,7 @@ final class CheckpointScheduler {
     long nowNanos = environment.getNanoTime();
     LogPoint now = getAppliedPoint();
     double remainingIntervals = countRemainingIntervals(now);
-    boolean isAwaited = currentEvictor.get().isUrgent() || diskPressure.getSlowdownPercent() > 0;
-    boolean isPaced = remainingIntervals > 0 && !isUrgent() && !isAwaited;
+    boolean isPaced = remainingIntervals > 0 && hasPace();
     if (!isPaced) {
       creditBytes = 0;
     } else {
@@ -523,9 +520,25 @@ final class CheckpointScheduler {
     return isPaced;
   }
 
+  private boolean hasPace() {
+    return !isUrgent()
+        && !currentEvictor.get().isUrgent()
+        && diskPressure.getSlowdownPercent() == 0;
+  }
+
+  /** A checkpoint that started late has less time, because the log behind its base counts. */
   private double countRemainingIntervals(LogPoint point) {
-    return CheckpointPace.DEADLINE_INTERVALS
-        - pace.countIntervals(catalog.getNewestTables().getStart(), point);
+    double dueIntervals = pace.countIntervals(catalog.getBase(buckets).getStart(), point) - 1;
+    double usedIntervals =
+        hasEarlySlices()
+            ? dueIntervals + EARLY_UPLOAD_INTERVALS
+            : Math.max(dueIntervals, countTableAge(point));
+    return CheckpointPace.DEADLINE_INTERVALS - usedIntervals;
+  }
+
+  /** Returns the intervals since the start of the newest tables. */
+  private double countTableAge(LogPoint point) {
+    return pace.countIntervals(catalog.getNewestTables().getStart(), point);
   }
 
   /** Digests are cumulative, so those after the last copy cover a whole file. */
@@ -552,32 +565,5 @@ final class CheckpointScheduler {
 
   private LogPoint getAppliedPoint() {
     return new LogPoint(tailer.getNextOffset() - 1, currentState.get().replayer().getLogBytes());
-  }
-
-  /**
-   * The replicas of a shard audit each other, so the second reader knows if the first is silent.
-   */
-  private List<Topology.Node> listReaders() {
-    return context.getTopology().getNodes(Role.READER).stream()
-        .sorted(Comparator.comparingInt(Topology.Node::shard))
-        .toList();
-  }
-
-  private void createShares() {
-    shares.clear();
-    long nowNanos = environment.getNanoTime();
-    List<Topology.Node> readers = listReaders();
-    Topology.Node self = context.getTopology().getNode(environment.getSelf().nodeId());
-    shares.add(new Share(BucketRange.NONE, readers.subList(0, readers.indexOf(self)), nowNanos));
-    List<Topology.Node> replicas =
-        readers.stream().filter(node -> node.shard() == self.shard()).toList();
-    for (int rank = 0; rank < replicas.size(); rank++) {
-      int index = Math.floorMod(replicas.indexOf(self) - rank, replicas.size());
-      int from = buckets.from() + index * buckets.getBucketCount() / replicas.size();
-      int to = buckets.from() + (index + 1) * buckets.getBucketCount() / replicas.size();
-      List<Topology.Node> order = new ArrayList<>(replicas);
-      Collections.rotate(order, -index);
-      shares.add(new Share(new BucketRange(from, to), order.subList(0, rank), nowNanos));
-    }
   }
 }

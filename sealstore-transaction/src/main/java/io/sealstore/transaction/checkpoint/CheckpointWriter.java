@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointWriter {
   /**
-   * The steps that may be in the store's queue, where reads wait behind them. On a busy reader the
-   * round trip of a step takes ten times as long as its work.
+   * The steps that may be in the store's queue, where reads wait behind them, while the writer is
+   * behind its pace. On a busy reader the round trip of a step takes 30 times as long as its work.
    */
-  private static final int MAX_COPYING_STEP_COUNT = 4;
+  private static final int MAX_COPYING_STEP_COUNT = 8;
 
   /** Those, and the steps that may wait for the compressor. */
   private static final int MAX_PENDING_STEP_COUNT = 2 * MAX_COPYING_STEP_COUNT;
@@ -43,8 +43,10 @@ final class CheckpointWriter {
   private final LongConsumer onProgress;
   private Phase phase = Phase.COPYING;
   private boolean hasLastStep;
+  private boolean isManifestAllowed;
   private int copyingStepCount;
   private int pendingStepCount;
+  private long lastStepBytes;
   private @Nullable UploadSource upload;
   private @Nullable Publication publication;
 
@@ -92,13 +94,15 @@ final class CheckpointWriter {
   }
 
   /**
-   * Starts steps until {@code maxStepCount}, or at least one, are being copied. Returns false if
-   * the copy waits for evicted records, whose arrival it does not report.
+   * Starts steps until about {@code creditBytes}, or at least one, are being copied. Returns false
+   * if the copy waits for evicted records, whose arrival it does not report.
    */
-  boolean continueCopy(int maxStepCount) {
+  boolean continueCopy(double creditBytes) {
     if (!copy.prepareSteps(onProgress)) {
       return false;
     }
+    // The step of a delta passes many unchanged records.
+    long maxStepCount = 1L + (int) (creditBytes / Math.max(settings.stepBytes(), lastStepBytes));
     while (phase == Phase.COPYING
         && !hasLastStep
         && copyingStepCount < Math.clamp(maxStepCount, 1, MAX_COPYING_STEP_COUNT)
@@ -112,6 +116,14 @@ final class CheckpointWriter {
 
   void recordAuditStart() {
     phase = Phase.AUDITING;
+  }
+
+  /** Until this call, the file is uploaded but no manifest names it. */
+  void allowManifest() {
+    isManifestAllowed = true;
+    if (publication != null) {
+      publication.setManifestAllowed(true);
+    }
   }
 
   /** Must follow a successful audit. Returns the size of the upload. */
@@ -129,6 +141,7 @@ final class CheckpointWriter {
             stored ->
                 CheckpointEntries.encodeManifest(
                     plan.withFile(builder.describeFile(stored.getFirst()))));
+    publication.setManifestAllowed(isManifestAllowed);
     return source.sizeBytes();
   }
 
@@ -147,6 +160,7 @@ final class CheckpointWriter {
     }
     copyingStepCount--;
     hasLastStep = step.isLast();
+    lastStepBytes = step.visitedBytes();
     compressor.submitTask(() -> {
       boolean hasMore = step.output().writeTo(builder);
       compressor.postEvent(() -> handleCompressed(hasMore));

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Divides the buckets that the current checkpoint lacks into slices, and chooses their layers. */
+/** Divides the buckets that a generation lacks into slices, and chooses their layers. */
 final class SlicePlanner {
   /** A failure wastes at most a few slices, and a writer holds as many in memory. */
   private static final int MIN_SLICES_PER_SHARD = 16;
@@ -32,6 +32,7 @@ final class SlicePlanner {
   record Slice(BucketRange buckets, List<CheckpointFile> baseLayers, long baseSnapshot) {}
 
   private final CheckpointCatalog catalog;
+  private final long generation;
   private final CheckpointedState state;
   private final long maxSliceBytes;
   private final boolean hasSmallDisks;
@@ -40,6 +41,7 @@ final class SlicePlanner {
   SlicePlanner(
       CheckpointSettings settings,
       CheckpointCatalog catalog,
+      long generation,
       CheckpointedState state,
       BucketRange shard,
       long maxMemoryBytes,
@@ -48,6 +50,7 @@ final class SlicePlanner {
     this.hasFullDisks = hasFullDisks;
     this.hasSmallDisks = hasSmallDisks;
     this.catalog = catalog;
+    this.generation = generation;
     this.state = state;
     this.maxSliceBytes =
         Math.max(
@@ -66,7 +69,7 @@ final class SlicePlanner {
    */
   List<Slice> listSlices(BucketRange range, boolean isDescending) {
     List<Slice> slices = new ArrayList<>();
-    for (Source source : catalog.listDueSources(range)) {
+    for (Source source : catalog.listDueSources(range, generation)) {
       addSlices(source.buckets(), source, slices);
     }
     return (isDescending ? slices.reversed() : slices)
