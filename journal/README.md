@@ -61,6 +61,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [A reader's threads](decisions/reader-threads.md)
 - [Which replica serves a read](decisions/reader-selection.md)
 - [A reader's start under peak load](decisions/reader-start.md)
+- [What a restarted reader loads first](decisions/restore-order.md)
 - [Readers evict whole partitions](decisions/eviction.md)
 - [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [One deadline for every checkpoint](decisions/checkpoint-pace.md)

@@ -210,9 +210,7 @@ final class FileLoader {
     long scanBytes = (long) STEPS_PER_SCAN * services.settings().stepBytes();
     int count = Math.clamp(estimatePlainBytes(source) / scanBytes, 1, buckets.getBucketCount());
     for (int index = 0; index < count; index++) {
-      int from = buckets.from() + index * buckets.getBucketCount() / count;
-      int to = buckets.from() + (index + 1) * buckets.getBucketCount() / count;
-      scans.add(new Source(new BucketRange(from, to), source.checkpoint()));
+      scans.add(new Source(buckets.getPart(index, count), source.checkpoint()));
     }
     return scans;
   }
