@@ -295,9 +295,12 @@ public final class NodeServer {
     if (usesIoThread(reloader.getCluster(), node)) {
       host.offloadSockets(loops.getFirst());
     }
-    if (node.hasRole(Role.GATEWAY)) {
+    int threadCount = getClientThreadCount();
+    if (node.hasRole(Role.GATEWAY) && threadCount > 0) {
       host.offloadClientSockets(
-          loops.subList(1, 1 + getClientThreadCount()), MIN_OFFLOADED_CONNECTION_COUNT);
+          loops.subList(1, 1 + threadCount),
+          MIN_OFFLOADED_CONNECTION_COUNT,
+          new NativeInputPeeker());
     }
   }
 

@@ -2,6 +2,7 @@ package io.sealstore.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Buffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -15,7 +16,7 @@ final class CleartextSocket extends DirectSocket {
   int receiveInput(LoopBuffers buffers) throws IOException {
     ByteBuf input = buffers.plaintext;
     ByteBuffer bytes = input.internalNioBuffer(0, LoopBuffers.TRANSFER_BYTES);
-    int sizeBytes = socket.recv(bytes, bytes.position(), bytes.limit());
+    int sizeBytes = receiveBytes(Buffer.memoryAddress(bytes) + bytes.position());
     if (sizeBytes > 0) {
       listener.readFrames(input.setIndex(0, sizeBytes));
     }

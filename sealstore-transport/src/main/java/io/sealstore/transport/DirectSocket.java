@@ -22,6 +22,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves the bytes of an established connection between its socket and its peer. The channel's
@@ -42,12 +44,19 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
     default void recordUnsentBytes(long sizeBytes) {}
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(DirectSocket.class);
+
   /** The memory of a queued buffer apart from its content. */
   private static final int BUFFER_OVERHEAD_BYTES = 96;
 
   /** Linux's shortest. Once it has expired, a socket acknowledges the next segments at once. */
   private static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
+  /** More input may have filled the sender's congestion window, so it is acknowledged at once. */
+  private static final int MAX_PEEKED_BYTES = 1024;
+
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_RCVLOWAT = 18;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_QUICKACK = 12;
   private static final long NO_INPUT = Long.MIN_VALUE;
@@ -65,6 +74,14 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
 
   /** When the first input since the last output arrived. */
   private long unansweredInputNanos = NO_INPUT;
+
+  private InputPeeker inputPeeker = InputPeeker.NONE;
+
+  /** Whether exactly one read has followed the last output. */
+  private boolean isSecondRead;
+
+  /** The input that the listener has received, but that is still in the socket. */
+  private int peekedBytes;
 
   /** Bytes that the socket did not take. It precedes {@link #queuedFrames}. */
   private @Nullable ByteBuf blockedOutput;
@@ -95,7 +112,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
         : new TlsSocket(channel, listener, (ReferenceCountedOpenSslEngine) sslHandler.engine());
   }
 
-  /** Passes the input of one system call to the listener, and returns that call's result. */
+  /** Passes the input of one {@link #receiveBytes} to the listener, and returns its result. */
   abstract int receiveInput(LoopBuffers buffers) throws IOException;
 
   /**
@@ -124,6 +141,11 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
         reportFailure(new IOException("cannot register the socket", result.cause()));
       }
     });
+  }
+
+  /** Called before the first input. */
+  void setInputPeeker(InputPeeker newInputPeeker) {
+    inputPeeker = newInputPeeker;
   }
 
   void setInputPaused(boolean isPaused) {
@@ -171,6 +193,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   @Override
   public void abortConnection() {
     stopTransfers();
+    discardPeekedInputBeforeClose();
     // A deregistered channel does not remove its handlers, which own the engine and a buffer.
     channel.closeFuture().addListener(unused -> removeHandlers());
     Sockets.abortChannel(channel);
@@ -205,6 +228,54 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   /** The descriptor of a closed socket may already be another file's. */
   final boolean isUsable() {
     return !isStopped && socket.isOpen();
+  }
+
+  /**
+   * Returns the size of the new input at {@code address}, or -1 at its end. Linux acknowledges two
+   * small segments in a packet of its own when a read empties the socket, so the second request
+   * without a reply stays there. See journal/decisions/client-packets.md.
+   */
+  final int receiveBytes(long address) throws IOException {
+    discardPeekedInput(address);
+    if (isSecondRead) {
+      isSecondRead = false;
+      int sizeBytes = inputPeeker.peekInput(socket.intValue(), address, MAX_PEEKED_BYTES);
+      if (sizeBytes > 0 && sizeBytes < MAX_PEEKED_BYTES) {
+        setPeekedBytes(sizeBytes);
+        return sizeBytes;
+      }
+    } else if (isClientConnection && unansweredInputNanos == NO_INPUT) {
+      unansweredInputNanos = System.nanoTime();
+      isSecondRead = true;
+    }
+    return socket.recvAddress(address, 0, LoopBuffers.TRANSFER_BYTES);
+  }
+
+  private void discardPeekedInput(long address) throws IOException {
+    if (peekedBytes > 0) {
+      int sizeBytes = socket.recvAddress(address, 0, peekedBytes);
+      if (sizeBytes != peekedBytes) {
+        throw new IOException("read sizeBytes=" + sizeBytes + " of peekedBytes=" + peekedBytes);
+      }
+      setPeekedBytes(0);
+    }
+  }
+
+  /** Closing a socket that has input resets the connection, which drops the unsent output. */
+  private void discardPeekedInputBeforeClose() {
+    try {
+      if (socket.isOpen()) {
+        discardPeekedInput(LoopBuffers.getInstance().inputAddress);
+      }
+    } catch (IOException e) {
+      LOG.debug("The connection has already been reset", e);
+    }
+  }
+
+  /** The socket is readable only once it has further input, or has ended. */
+  private void setPeekedBytes(int sizeBytes) throws IOException {
+    peekedBytes = sizeBytes;
+    socket.setIntOpt(SOL_SOCKET, SO_RCVLOWAT, sizeBytes + 1);
   }
 
   private void updateEvents() {
@@ -251,9 +322,6 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   }
 
   private void readInput(LoopBuffers buffers) throws IOException {
-    if (isClientConnection && unansweredInputNanos == NO_INPUT) {
-      unansweredInputNanos = System.nanoTime();
-    }
     for (int count = 0; count < Sockets.MAX_READS_PER_ITERATION && isUsable(); count++) {
       int sizeBytes = receiveInput(buffers);
       if (sizeBytes < 0) {
@@ -311,6 +379,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
         socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
       }
       unansweredInputNanos = NO_INPUT;
+      isSecondRead = false;
     }
   }
 

@@ -18,6 +18,7 @@ final class IoThread {
   final EventLoop eventLoop;
   final TaskHandoff ioExecutor;
   final TaskHandoff hostExecutor;
+  final InputPeeker inputPeeker;
 
   private final Semaphore inputBudget = new Semaphore(MAX_UNDELIVERED_BYTES);
   private int unaccountedBytes;
@@ -27,7 +28,12 @@ final class IoThread {
   private volatile boolean isProbeQueued;
   private volatile long lastQueueNanos;
 
-  IoThread(EventLoop eventLoop, EventLoop hostLoop, Consumer<Throwable> onFailure) {
+  IoThread(
+      EventLoop eventLoop,
+      EventLoop hostLoop,
+      InputPeeker inputPeeker,
+      Consumer<Throwable> onFailure) {
+    this.inputPeeker = inputPeeker;
     this.eventLoop = eventLoop;
     this.ioExecutor = new TaskHandoff(hostLoop, eventLoop, onFailure);
     this.hostExecutor = new TaskHandoff(eventLoop, hostLoop, onFailure);

@@ -28,11 +28,11 @@ final class IoThreads {
   }
 
   void setNodeLoop(EventLoop loop) {
-    nodeThread = addThread(loop);
+    nodeThread = addThread(loop, InputPeeker.NONE);
   }
 
-  void setClientLoops(List<EventLoop> loops, int newMinConnectionCount) {
-    clientThreads = loops.stream().map(this::addThread).toList();
+  void setClientLoops(List<EventLoop> loops, int newMinConnectionCount, InputPeeker inputPeeker) {
+    clientThreads = loops.stream().map(loop -> addThread(loop, inputPeeker)).toList();
     minConnectionCount = newMinConnectionCount;
   }
 
@@ -77,8 +77,8 @@ final class IoThreads {
     chain.run();
   }
 
-  private IoThread addThread(EventLoop loop) {
-    var thread = new IoThread(loop, hostLoop, onFailure);
+  private IoThread addThread(EventLoop loop, InputPeeker inputPeeker) {
+    var thread = new IoThread(loop, hostLoop, inputPeeker, onFailure);
     threads.add(thread);
     return thread;
   }

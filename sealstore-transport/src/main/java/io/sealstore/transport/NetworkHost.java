@@ -122,8 +122,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    * As {@link #offloadSockets}, for the clients that connect while this host has at least {@code
    * minConnectionCount} accepted connections.
    */
-  public void offloadClientSockets(List<EventLoop> ioLoops, int minConnectionCount) {
-    ioThreads.setClientLoops(ioLoops, minConnectionCount);
+  public void offloadClientSockets(
+      List<EventLoop> ioLoops, int minConnectionCount, InputPeeker inputPeeker) {
+    ioThreads.setClientLoops(ioLoops, minConnectionCount, inputPeeker);
   }
 
   public Environment getEnvironment() {

@@ -28,6 +28,7 @@ final class OffloadedInput implements DirectSocket.Listener {
     this.frameReader = frameReader;
     this.output = output;
     this.socket = DirectSocket.create(channel, this);
+    socket.setInputPeeker(ioThread.inputPeeker);
   }
 
   @Override

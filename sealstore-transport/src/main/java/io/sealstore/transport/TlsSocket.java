@@ -28,7 +28,7 @@ final class TlsSocket extends DirectSocket {
 
   @Override
   int receiveInput(LoopBuffers buffers) throws IOException {
-    int sizeBytes = socket.recvAddress(buffers.inputAddress, 0, LoopBuffers.TRANSFER_BYTES);
+    int sizeBytes = receiveBytes(buffers.inputAddress);
     if (sizeBytes > 0) {
       decryptInput(buffers.input.clear().limit(sizeBytes), buffers.plaintext);
     }

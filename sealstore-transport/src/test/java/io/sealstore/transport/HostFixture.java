@@ -63,7 +63,8 @@ final class HostFixture implements AutoCloseable {
   }
 
   void offloadClientSockets(NetworkHost host, int minConnectionCount) {
-    host.offloadClientSockets(List.of(ioLoops.next(), ioLoops.next()), minConnectionCount);
+    host.offloadClientSockets(
+        List.of(ioLoops.next(), ioLoops.next()), minConnectionCount, InputPeeker.NONE);
   }
 
   void blockIoThreads(CompletableFuture<?> release) {

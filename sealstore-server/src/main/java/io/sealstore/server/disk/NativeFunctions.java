@@ -12,7 +12,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** Links functions of the C library. */
-final class NativeFunctions {
+public final class NativeFunctions {
   static final int ENOENT = 2;
   static final int ENOSPC = 28;
   static final int EDQUOT = 122;
@@ -66,7 +66,7 @@ final class NativeFunctions {
   }
 
   @SuppressWarnings("restricted") // The launcher enables native access.
-  static MethodHandle findFunction(
+  public static MethodHandle findFunction(
       String name, FunctionDescriptor descriptor, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
