@@ -60,6 +60,14 @@ final class ClientFlusher {
 
   void flush() {
     messageCount = 0;
+    if (writes.size() > 1) {
+      LoopBuffers.getInstance().sendBatch.runWrites(this::runWrites);
+    } else {
+      runWrites();
+    }
+  }
+
+  private void runWrites() {
     while (!writes.isEmpty()) {
       writes.remove().run();
     }

@@ -83,6 +83,9 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   /** The input that the listener has received, but that is still in the socket. */
   private int peekedBytes;
 
+  /** Whether the loop's {@link SendBatch} has output of this socket, which precedes all other. */
+  private boolean hasBatchedOutput;
+
   /** Bytes that the socket did not take. It precedes {@link #queuedFrames}. */
   private @Nullable ByteBuf blockedOutput;
 
@@ -192,6 +195,9 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
 
   @Override
   public void abortConnection() {
+    if (hasBatchedOutput) {
+      LoopBuffers.getInstance().sendBatch.sendOutputs();
+    }
     stopTransfers();
     discardPeekedInputBeforeClose();
     // A deregistered channel does not remove its handlers, which own the engine and a buffer.
@@ -356,11 +362,14 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
 
   /** Returns whether all of {@code frames} has been consumed; if not, the output is blocked. */
   private boolean sendFrames(ByteBuf frames) throws IOException {
+    LoopBuffers buffers = LoopBuffers.getInstance();
+    if (hasBatchedOutput || buffers.sendBatch.isFull()) {
+      buffers.sendBatch.sendOutputs();
+    }
     if (!isUsable()) {
       throw FrameReader.createEndOfInput();
     }
     restoreDelayedAcknowledgements();
-    LoopBuffers buffers = LoopBuffers.getInstance();
     while (blockedOutput == null) {
       if (sendPart(frames, buffers)) {
         return true;
@@ -380,6 +389,25 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
       }
       unansweredInputNanos = NO_INPUT;
       isSecondRead = false;
+    }
+  }
+
+  /** Returns whether {@code output}, the last part of its frames, leaves with the loop's batch. */
+  final boolean tryBatchOutput(ByteBuffer output, LoopBuffers buffers) {
+    hasBatchedOutput = isClientConnection && buffers.sendBatch.tryAddOutput(this, output);
+    return hasBatchedOutput;
+  }
+
+  final void sendBatchedOutput(ByteBuffer output) {
+    hasBatchedOutput = false;
+    try {
+      if (isUsable()) {
+        int sentBytes = socket.send(output, output.position(), output.limit());
+        keepUnsentOutput(output.position(output.position() + sentBytes));
+        updateUnsentBytes();
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      reportFailure(e);
     }
   }
 

@@ -43,6 +43,7 @@ final class LoopBuffers {
   final long inputAddress = Buffer.memoryAddress(input);
   final long outputAddress = Buffer.memoryAddress(output);
   final ByteBuf plaintext = Sockets.ALLOCATOR.directBuffer(TRANSFER_BYTES);
+  final SendBatch sendBatch = new SendBatch();
 
   private final List<ArrayDeque<ByteBuf>> freeBuffersByClass =
       Stream.generate(ArrayDeque<ByteBuf>::new).limit(SIZE_CLASS_COUNT).toList();

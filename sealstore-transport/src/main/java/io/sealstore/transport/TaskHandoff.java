@@ -86,15 +86,17 @@ final class TaskHandoff implements Executor {
       batch = tasks;
       tasks = new ArrayList<>();
     }
-    for (Runnable task : batch) {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        onFailure.accept(e);
-      }
-    }
+    LoopBuffers.getInstance().sendBatch.runWrites(() -> batch.forEach(this::runTask));
     if (!targetLoop.isShutdown()) {
       targetLoop.executeAfterEventLoopIteration(this::finishBatch);
+    }
+  }
+
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      onFailure.accept(e);
     }
   }
 

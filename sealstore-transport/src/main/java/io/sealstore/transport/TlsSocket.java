@@ -39,8 +39,11 @@ final class TlsSocket extends DirectSocket {
   boolean sendPart(ByteBuf frames, LoopBuffers buffers) throws IOException {
     ByteBuffer output = buffers.output;
     boolean isComplete = encryptFrames(frames, output.clear());
-    int sentBytes = socket.sendAddress(buffers.outputAddress, 0, output.flip().limit());
-    keepUnsentOutput(output.position(sentBytes));
+    output.flip();
+    if (!(isComplete && tryBatchOutput(output, buffers))) {
+      int sentBytes = socket.sendAddress(buffers.outputAddress, 0, output.limit());
+      keepUnsentOutput(output.position(sentBytes));
+    }
     return isComplete;
   }
 

@@ -84,6 +84,7 @@ class TlsSocketTest {
     server = fixture.createBoundedServer(MAX_BUFFERED_BYTES, new Credentials(directory, SERVER_ID));
     if (isOffloaded) {
       fixture.offloadSockets(server.host);
+      fixture.offloadClientSockets(server.host, /* minConnectionCount= */ 0);
     }
     var environment = server.host.getEnvironment();
     environment.addMessageHandler(
@@ -142,6 +143,23 @@ class TlsSocketTest {
       server.writes.clear();
     }
     assertThat(server.disconnects).isEmpty();
+  }
+
+  /** Each reply is a write of its own, and together they exceed the buffers of both sockets. */
+  @Test
+  void keepsOrderOfSmallRepliesThatAClientReadsLate() throws Exception {
+    socket.close();
+    connectSocket(NetworkHost.CLIENT_NODE_ID);
+    var random = new SplittableRandom(/* seed= */ 1);
+    ByteBuf frames = Unpooled.buffer();
+    while (frames.readableBytes() < MAX_BUFFERED_BYTES / 2) {
+      var write = createWrite(frames.readableBytes(), random.nextInt(2500));
+      sendBytes(createFrame(write));
+      takeNext(server.writes);
+      frames.writeBytes(createFrame(write));
+    }
+
+    assertReceived(frames);
   }
 
   @Test
