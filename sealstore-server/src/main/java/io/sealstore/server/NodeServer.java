@@ -304,12 +304,17 @@ public final class NodeServer {
     }
   }
 
-  /** A gateway leaves one CPU to its own loop, and one to the kernel's receive path. */
+  /**
+   * A gateway leaves one CPU to its own loop, and one to the kernel's receive path. It has no single
+   * thread, because all requests would wait whenever that does not get a CPU. See
+   * journal/decisions/client-packets.md.
+   */
   private int getClientThreadCount() {
     int spareCpuCount =
         reloader.getCluster().usesOneHost() ? 0 : Runtime.getRuntime().availableProcessors() - 2;
+    int defaultCount = spareCpuCount == 1 ? 2 : spareCpuCount;
     return Math.clamp(
-        Integer.getInteger("sealstore.socketThreads", spareCpuCount), 0, MAX_CLIENT_THREAD_COUNT);
+        Integer.getInteger("sealstore.socketThreads", defaultCount), 0, MAX_CLIENT_THREAD_COUNT);
   }
 
   private @Nullable HttpService startHttpService() throws IOException {
