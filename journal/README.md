@@ -93,7 +93,8 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Deriving the codec from the records](decisions/message-codec.md)
 - [Socket I/O and batch policies](decisions/socket-io.md)
 - [A gateway's requests in batches, and what limits the baseline](decisions/gateway-batches.md)
-- [The gateway's socket thread, and its packets](decisions/gateway-socket-thread.md)
+- [The gateway's socket thread, and its packets](decisions/gateway-socket-thread.md): **superseded** in part by [Packets between clients and gateways](decisions/client-packets.md)
+- [Packets between clients and gateways](decisions/client-packets.md)
 - [Shared frames and socket threads](decisions/frames-and-socket-threads.md): **superseded** in part by [The gateway's socket thread, and its packets](decisions/gateway-socket-thread.md)
 - [The collector and the heap](decisions/garbage-collection.md)
 - [The CPU time of the JIT compiler](decisions/compiler-time.md)

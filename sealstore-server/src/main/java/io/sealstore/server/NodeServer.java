@@ -305,8 +305,8 @@ public final class NodeServer {
   }
 
   /**
-   * A gateway leaves one CPU to its own loop, and one to the kernel's receive path. It has no single
-   * thread, because all requests would wait whenever that does not get a CPU. See
+   * A gateway leaves one CPU to its own loop, and one to the kernel's receive path. It has no
+   * single thread, because all requests would wait whenever that does not get a CPU. See
    * journal/decisions/client-packets.md.
    */
   private int getClientThreadCount() {
