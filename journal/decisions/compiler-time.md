@@ -34,11 +34,13 @@ Each row is one run. "Steady" is the user time per received message of gateways 
 | `FreqInlineSize=120` | 18 to 30% less | 5 to 8% more |
 | No traps and no type speculation, with `InlineSmallCode=1000` | 20% less | 20 to 30% more |
 | `InlineSmallCode=500`, `MaxInlineLevel=6` | 30% less | 35% more in readers |
-| Huge pages for `malloc` | Unchanged | Unchanged |
+| `Tier4BackEdgeThreshold=1000000`, which avoids nearly all on-stack replacements, 4 to 8% of the optimizing compiler's time | Within the noise | Within the noise |
+| Huge pages for `malloc`; `UseAVX=2`; longer prefetches for allocations; regions of 32 MB with larger cards | Unchanged | Within the noise, or worse |
+| The parallel collector | Unchanged | 0 to 9% less. Not adopted, for [its pauses](garbage-collection.md#options). |
 
 ## Decision
 
-The second row, for servers. Everything that saves more makes the compiled code slower for the life of the process.
+The second row, for servers. Everything that saves more also makes the code slower before a warm-up.
 `CompileCommand` can exclude a method only from both compilers, so the launcher gives those classes a node limit of 1: the optimizing compiler gives up at once, and the method keeps the code of the first.
 
 The first list named single classes, and most of the work moved to their callers, which inlined them. `dontinline` stopped that, but delayed the main thread by 0.1 to 0.2 s.
@@ -55,8 +57,50 @@ So the list now has whole packages, except the classes that execute method handl
 
 In the last two rows, the runs had different amounts of work. The first run has the first value of the default and the first two of the final options.
 
+## What it costs
+
+I had taken the compiled code to be as fast as before. **After a [warm-up](cold-start.md#the-warm-up), a gateway takes about 5% more user time,** in two runs. The likely cause is that more methods are then compiled before their callers.
+
+| `InlineSmallCode` | 2,500 | 1,600 | 1,000 |
+|---|---|---|---|
+| Compiler's time in the warm-up, s: first run, in which 2,500 has no other option either | 63 to 65 | | 44 to 48 |
+| Second run | 54, 58 | 47, 48 | 38, 39 |
+| Gateway, us per message: first run | 1.68 | | 1.75, 1.80 |
+| Second run | 1.97 | 2.02 | 2.08 |
+| Reader, us per message: first run | 8.1 | | 8.2, and 8.9 with a checkpoint |
+| Second run | 10.1 with a checkpoint | 9.2 | 9.6 |
+
+That is 1 to 2% of the servers' CPU time on one host, and at full size 2% of one of a gateway's three cores. It is accepted, because a restart is five times its limit and its readers are short of CPU.
+`SEALSTORE_JAVA_OPTIONS=-XX:InlineSmallCode=2500` reverses it. The node limits affect no code that runs for a request.
+
 ## What failed
 
 - **A codec on arrays.** The codec is 18% of a gateway's loop, and a reader's first checkpoint discards it, because stored formats use another subclass of `ByteBuf`. So all fields went through two final classes with a buffer of 4 or 8 KiB.
   Gateways took 5% **more** user time. A microbenchmark of the on-sale's messages agreed: 48 ns instead of 42 to write one, and 65 to read it either way. Netty's checks had cost almost nothing. In the gateway, the same code takes over twice as long, presumably for cache misses.
 - **Sharing the codecs of nested records and of equal versions** shortened `prepareCodecs` from 312, 355 and 383 ms to 306, 301 and 295. The rest is the JDK's generation of a class for each shape of method handle.
+
+## What stands in the way
+
+The target was 1.5 times the throughput on 14 CPUs, or 40 us for each commit with the generator. These options are worth about 3 of the 60.
+
+- **The profiles are flat.** No method of a gateway, a storage node or the sequencer has over 5% of its samples, apart from the kernel's wake-ups.
+- **A storage node's cost follows the rounds, not the bytes.** Decoding, merging, validating and copying entries are a quarter of its loop. Its log thread sleeps five times per group, for two writes and two fsyncs, and [the second pair](storage-damage.md) is what detects a truncated log.
+- **Fewer rounds cost as much latency as they save,** [on one host](gateway-batches.md#packets-and-other-options) and [at full size](sequencer-packets.md#what-was-measured).
+
+These are the rates per second of `da972806` at full size, at 255,000 commits/s, over 60 s of one run:
+
+| Node | Messages received | Socket writes | MB sent | Event batches |
+|---|--:|--:|--:|--:|
+| Sequencer | 12,900 | 10,900 | 8 | 1,200 |
+| Storage node | 2,700 to 4,000 | 900 to 3,200 | 10 to 74 | 1,200 to 2,100 |
+| Reader of the shard with the hot seats | 190,000 and 251,000 | 4,800 and 7,300 | 63 to 65 | 1,100 and 1,500 |
+| Other readers | 53,000 to 99,000 | 3,100 to 7,200 | 26 to 39 | 1,000 to 1,500 |
+| Gateway (three of them) | 69,000 to 75,000 | 36,000 to 40,000, of which by arithmetic nine tenths go to clients | 32 to 35 | 700 to 1,100 |
+
+The append path already sends one packet per slot or round to each peer. Three ways to remove messages were ruled out by arithmetic on these figures, and not built:
+
+| Option | Why not |
+|---|---|
+| A gateway merges equal reads of one barrier round | About 40 hot reads of a round spread over 400 key lists, so one in 20 is a duplicate. |
+| A gateway keeps hot values, and the barrier's bounds validate them | It would remove up to half of the hot shard's reads. But a third of the hot reads would take a further round trip, and `ReadTime` would have to be kept per key. |
+| A gateway refuses conflicts that the filter has already reported to it | A write causes about 10 conflicts at 24 gateways, so a gateway rarely sees a second one. |
