@@ -66,12 +66,12 @@ The change is kept for its CPU time, which is the limit where records outweigh t
 
 ## Wrong guesses
 
-- The replay looked like the limit, but the loop mostly shared its time with the scans and waited for the store.
+- The received bytes looked like the limit. They are half of the log, and the CPU times explain the phases without them.
 - The storage node's warm-up seemed to double the restore. It was that of the idle sequencer, on the same CPUs. Nodes that share a small host should set `SEALSTORE_WARM_UP=false`.
 
 ## What stands in the way
 
-- **The store's thread,** at 0.35 us per record. Its profile is flat: a quarter is the key index, with its cache misses and growth, and no other item exceeds a tenth. A second thread needs an allocator and a key index of its own.
+- **The store's thread,** at 0.35 us per record. Its profile is flat: a quarter is the key index, with its cache misses and growth, and a fifth the records that cannot be appended. A second thread needs an allocator and a key index of its own.
 - **The tables** are one file on one stripe, which all readers fetch at once while their code is cold: 2 to 3 s at full size. One file for each table would use three stripes, but changes the manifest.
 - **The loop waits for the store** for up to 9% of a restore, because two checks of the memory flush its queue every 100 ms.
 - **A loaded replica gets all reads** until the other one is loaded too, although that one holds its own part.

@@ -128,11 +128,9 @@ final class WriterShares {
         readers.stream().filter(node -> node.shard() == self.shard()).toList();
     for (int rank = 0; rank < replicas.size(); rank++) {
       int index = Math.floorMod(replicas.indexOf(self) - rank, replicas.size());
-      int from = shard.from() + index * shard.getBucketCount() / replicas.size();
-      int to = shard.from() + (index + 1) * shard.getBucketCount() / replicas.size();
       List<Topology.Node> order = new ArrayList<>(replicas);
       Collections.rotate(order, -index);
-      shares.add(new Share(new BucketRange(from, to), order.subList(0, rank)));
+      shares.add(new Share(shard.getPart(index, replicas.size()), order.subList(0, rank)));
     }
   }
 }
