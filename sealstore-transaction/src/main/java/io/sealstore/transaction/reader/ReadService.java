@@ -289,7 +289,7 @@ final class ReadService {
     }
     batch.forEachRequest(waiter -> ColdReads.checkResidency(state, waiter.request));
     RecordStore store = state.getStore();
-    store.submitQuery(
+    store.submitPointReads(
         batch.getKeyCount(),
         () ->
             batch.executeRequests(

@@ -7,6 +7,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,16 @@ import org.jspecify.annotations.Nullable;
  * operation runs.
  */
 final class OperationQueue {
-  private record Operation(int recordCount, Runnable task) {}
+  /**
+   * @param isShort whether {@code recordCount} bounds the duration of {@code task}
+   */
+  private record Operation(int recordCount, boolean isShort, Runnable task) {}
+
+  /**
+   * A result may wait for this multiple of {@code workerRecordCount} in short operations, about 0.4
+   * ms. Each delivery wakes the owner and costs a packet (journal/decisions/reader-cpu.md).
+   */
+  private static final int DELIVERY_DELAY_FACTOR = 8;
 
   private final ThreadOwner owner = new ThreadOwner();
   private final Worker worker;
@@ -53,19 +64,28 @@ final class OperationQueue {
 
   /** Submits {@code task}, which reads or writes about {@code recordCount} records. */
   void submitOperation(int recordCount, Runnable task) {
+    submitOperation(new Operation(1 + recordCount, /* isShort= */ true, task));
+  }
+
+  /** {@code onResult} runs on the owner's thread, after that of every earlier query. */
+  <T> void submitQuery(int recordCount, boolean isShort, Supplier<T> query, Consumer<T> onResult) {
+    Runnable task =
+        () -> {
+          T result = query.get();
+          callbacks.add(() -> onResult.accept(result));
+        };
+    submitOperation(new Operation(1 + recordCount, isShort, task));
+  }
+
+  private void submitOperation(Operation operation) {
     owner.checkThread();
     hasOperations = true;
-    long backlog = addOperation(new Operation(1 + recordCount, task));
+    long backlog = addOperation(operation);
     if (backlog >= maxBacklogRecordCount) {
       waitForOperations();
     } else if (backlog >= workerRecordCount && tryStartWorker()) {
       worker.submitTask(this::runOnWorker);
     }
-  }
-
-  /** For an operation. {@code callback} runs on the owner's thread, after the earlier ones. */
-  void addCallback(Runnable callback) {
-    callbacks.add(callback);
   }
 
   /** Returns once all operations have run, after which none runs until the next submission. */
@@ -116,9 +136,14 @@ final class OperationQueue {
   private void runOnWorker() {
     executionLock.lock();
     try {
+      long delayRecordCount = 0;
       for (Operation next = takeOrStopWorker(); next != null; next = takeOrStopWorker()) {
         runOperation(next);
-        postDelivery();
+        delayRecordCount = callbacks.isEmpty() ? 0 : delayRecordCount + getNextDelay();
+        if (delayRecordCount > (long) DELIVERY_DELAY_FACTOR * workerRecordCount) {
+          postDelivery();
+          delayRecordCount = 0;
+        }
       }
     } finally {
       executionLock.unlock();
@@ -163,6 +188,12 @@ final class OperationQueue {
     Operation operation = operations.poll();
     backlogRecordCount -= operation == null ? 0 : operation.recordCount();
     return operation;
+  }
+
+  /** Returns for how many records the next operation would delay a result, at most. */
+  private synchronized int getNextDelay() {
+    Operation next = operations.peek();
+    return next != null && next.isShort() ? next.recordCount() : Integer.MAX_VALUE;
   }
 
   private synchronized @Nullable Operation takeOrStopWorker() {

@@ -211,7 +211,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * any method that submits nothing.
    */
   public void submitTask(Runnable task) {
-    submitOperation(/* recordCount= */ 0, task);
+    prepareQueue().submitOperation(/* recordCount= */ 0, task);
   }
 
   /**
@@ -219,12 +219,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * {@code onResult} runs on the owner's thread, in or after the next {@link #completeOperations}.
    */
   public <T> void submitQuery(int recordCount, Supplier<T> query, Consumer<T> onResult) {
-    submitOperation(
-        recordCount,
-        () -> {
-          T result = query.get();
-          operations.addCallback(() -> onResult.accept(result));
-        });
+    prepareQueue().submitQuery(recordCount, /* isShort= */ false, query, onResult);
+  }
+
+  /** As {@link #submitQuery}, if {@code keyCount} bounds its duration. Earlier results may wait. */
+  public <T> void submitPointReads(int keyCount, Supplier<T> query, Consumer<T> onResult) {
+    prepareQueue().submitQuery(keyCount, /* isShort= */ true, query, onResult);
   }
 
   /**
@@ -580,10 +580,10 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     }
   }
 
-  private void submitOperation(int recordCount, Runnable task) {
+  private OperationQueue prepareQueue() {
     checkOpen();
     batcher.submitWrites();
-    operations.submitOperation(recordCount, task);
+    return operations;
   }
 
   private void checkOpen() {
