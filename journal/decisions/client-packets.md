@@ -61,6 +61,7 @@ With all three, the median pair's cold p50 was 43 ms instead of 50, and its p99 
   The reply then acknowledges both. A third request, or 1 KiB, is acknowledged at once, because the client's congestion window may be 4 segments. In three alternating pairs, packets per request fell from 2.54, 2.55 and 2.55 to 2.43, 2.43 and 2.42.
   It costs three more system calls for a sixth of the requests.
 - **Sends follow each other.** `SendBatch` encrypts up to 128 small outputs first. On one host that [had gained nothing](gateway-socket-thread.md#the-cost-of-the-handoff). Beside a tunnel, the gateway's machine sent 3% fewer segments of all kinds, presumably because the tunnel took more packets per wake-up.
+  On 4 busy CPUs of one host with 128 shared connections, alternating runs committed 38, 45, 51 and 46 thousand a second without it, and 42, 46, 46 and 43 with it.
 - **Two socket threads.** An earlier run had found no gain, but its latencies omitted the wait for the thread. The two pairs gave -13 ± 12% and -11 ± 7%, and all variants at full size -8 ± 4%. **That gain is likely, at under three standard errors in all.** A third thread lost it again.
 
 ## What failed
