@@ -12,7 +12,7 @@ The largest item of a commit's CPU time in the setup `baseline` is not in the pr
 | 2 readers | 14.1 | 1.4 | | 4.0 |
 | Generator | 10.4 | 0.9 | | 0.3 |
 
-No thread was above 67% on average. The best seconds had 218,000 commits/s with 3,072 and with 6,144 clients, which at 60 us each is 13 of the 14 CPUs. So the limit is the sum, of which the compiler is a sixth.
+No thread was above 67% on average, and 10.6 of the 14 CPUs were busy. The best seconds had about 218,000 commits/s with 3,072 and with 6,144 clients. So no single thread is the limit, and the compiler is a sixth of the sum.
 A warm-up of 25 s did not lower that share: code that runs once per group or timer reaches the optimizing compiler only after 15 to 60 s, and a reader's first checkpoint discards much of its code.
 
 A restart pays the same. At full size, the compiler took 41 and 49% of the CPU time of a storage node and a reader in seconds 2 to 6, and 42 and 23% in seconds 2 to 14.
@@ -57,6 +57,17 @@ So the list now has whole packages, except the classes that execute method handl
 
 In the last two rows, the runs had different amounts of work. The first run has the first value of the default and the first two of the final options.
 
+On a quiet machine, `547e982c` alternated without and with the options: setup `baseline`, 3,072 clients, 10 s of warm-up. All six runs met the objective and passed their audit.
+
+| | Without | With |
+|---|---|---|
+| Servers' compiler threads, us per commit | 4.6, 5.9, 6.5 | 2.8, 3.4, 3.2 |
+| Server CPU per commit, us | 41.8, 44.1, 48.5 | 38.9, 44.4, 41.9 |
+| CPU seconds of the whole run, with start and load | 471, 452, 465 | 431, 438, 432 |
+| 1,000 commits/s | 204, 195, 181 | 213, 190, 201 |
+
+The compiler's time and the run's total fall by more than the noise. **A gain in throughput is not shown.**
+
 ## What it costs
 
 I had taken the compiled code to be as fast as before. **After a [warm-up](cold-start.md#the-warm-up), a gateway takes about 5% more user time,** in two runs. The likely cause is that more methods are then compiled before their callers.
@@ -81,7 +92,8 @@ That is 1 to 2% of the servers' CPU time on one host, and at full size 2% of one
 
 ## What stands in the way
 
-The target was 1.5 times the throughput on 14 CPUs, or 40 us for each commit with the generator. These options are worth about 3 of the 60.
+The target was 1.5 times the throughput on 14 CPUs, and it is missed. In the six runs above, about 11 CPUs were busy, the gateways' loops 74 to 78% of the time, and the readers' two threads 66 to 72%.
+So a third more would exhaust the CPUs, the gateways and nearly the readers together, and all must become cheaper at once.
 
 - **The profiles are flat.** No method of a gateway, a storage node or the sequencer has over 5% of its samples, apart from the kernel's wake-ups.
 - **A storage node's cost follows the rounds, not the bytes.** Decoding, merging, validating and copying entries are a quarter of its loop. Its log thread sleeps five times per group, for two writes and two fsyncs, and [the second pair](storage-damage.md) is what detects a truncated log.
