@@ -154,9 +154,14 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     }
   }
 
-  /** Returns the gateways that can serve reads in place of the current one. */
-  public List<String> listOverflowGateways() {
-    return getSelector().listOverflowGateways(gatewayId);
+  /** Returns the gateways of the client's site, or all if it has none. */
+  public List<String> getLocalGatewayIds() {
+    return registry.getLocalGatewayIds();
+  }
+
+  /** Returns whether {@code otherId} may serve reads in place of the current gateway. */
+  public boolean acceptsOverflow(String otherId) {
+    return getSelector().acceptsOverflow(otherId, gatewayId);
   }
 
   /** Returns whether the connection has used its preferred gateway, and has lost or left it. */
@@ -257,6 +262,9 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
       recordActivity(registry.clock.getTickNanos());
       if (pong.isCongested()) {
         listener.handleCongestion();
+        if (pong.requestId() == 0 && getSelector().hasWeights(pong.weights())) {
+          return; // Such a report precedes most replies, and must not repeat a failed migration.
+        }
       }
       int previousWeight = getSelector().getWeight(gatewayId);
       getSelector().setWeights(pong.weights());

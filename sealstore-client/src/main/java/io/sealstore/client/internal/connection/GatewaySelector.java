@@ -1,7 +1,6 @@
 package io.sealstore.client.internal.connection;
 
 import io.sealstore.protocol.log.GatewayWeight;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +48,10 @@ final class GatewaySelector {
     weights = newWeights;
   }
 
+  boolean hasWeights(List<GatewayWeight> otherWeights) {
+    return weights.equals(otherWeights);
+  }
+
   int getWeight(String gatewayId) {
     return GatewayWeight.findWeight(weights, gatewayId);
   }
@@ -89,6 +92,11 @@ final class GatewaySelector {
 
   /** Returns the gateways that rank above {@code currentId} and accept the connection. */
   List<String> listPreferredGateways(String currentId) {
+    if (currentId.equals(getAssignedId())
+        && !failedIds.contains(currentId)
+        && acceptsConnection(currentId)) {
+      return List.of(); // The usual case, which every connection checks every few seconds.
+    }
     return rankGateways().stream()
         .takeWhile(id -> !id.equals(currentId))
         .filter(this::acceptsConnection)
@@ -96,25 +104,27 @@ final class GatewaySelector {
   }
 
   /**
-   * Returns the other healthy gateways of the site. Those of the other cluster of a pair are left
-   * out, because an open connection to a former primary has not presented the new term (rule 19).
+   * Returns whether {@code gatewayId} may serve reads in place of {@code currentId}. The other
+   * cluster of a pair may not, because an open connection to a former primary has not presented the
+   * new term (rule 19).
    */
-  List<String> listOverflowGateways(String currentId) {
-    List<String> gatewayIds = new ArrayList<>();
-    for (String id : registry.getLocalGatewayIds()) {
-      if (!id.equals(currentId) && isHealthy(id) && registry.host.isSameCluster(id, currentId)) {
-        gatewayIds.add(id);
-      }
-    }
-    return gatewayIds;
+  boolean acceptsOverflow(String gatewayId, String currentId) {
+    return !gatewayId.equals(currentId)
+        && getWeight(gatewayId) > GatewayWeight.FULL / 2
+        && !failedIds.contains(gatewayId)
+        && registry.host.isSameCluster(gatewayId, currentId);
+  }
+
+  private String getAssignedId() {
+    List<String> localIds = registry.getLocalGatewayIds();
+    return preferredGatewayId != null && registry.getGatewayIds().contains(preferredGatewayId)
+        ? preferredGatewayId
+        : localIds.get(Math.floorMod(assignedIndex, localIds.size()));
   }
 
   private Comparator<String> createRanking() {
     List<String> localIds = registry.getLocalGatewayIds();
-    String assignedId =
-        preferredGatewayId != null && registry.getGatewayIds().contains(preferredGatewayId)
-            ? preferredGatewayId
-            : localIds.get(Math.floorMod(assignedIndex, localIds.size()));
+    String assignedId = getAssignedId();
     return Comparator.comparing((String id) -> !failedIds.contains(id))
         .thenComparing(id -> !isUnavailable(id))
         .thenComparing(id -> acceptsConnection(id, weights))

@@ -73,9 +73,16 @@ final class OverflowRoutes {
     if (firstIndex < 0) {
       firstIndex = environment.getRandom().nextInt(Short.MAX_VALUE);
     }
-    List<String> gatewayIds = origin.connection.listOverflowGateways();
-    for (int index = 0; index < Math.min(gatewayIds.size(), MAX_CANDIDATE_COUNT); index++) {
+    List<String> gatewayIds = origin.connection.getLocalGatewayIds();
+    int candidateCount = 0;
+    for (int index = 0;
+        index < gatewayIds.size() && candidateCount < MAX_CANDIDATE_COUNT;
+        index++) {
       String gatewayId = gatewayIds.get((firstIndex + index) % gatewayIds.size());
+      if (!origin.connection.acceptsOverflow(gatewayId)) {
+        continue;
+      }
+      candidateCount++;
       if (getNotice.apply(gatewayId).isCongested(nowNanos)) {
         continue;
       }

@@ -22,6 +22,7 @@ import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TraceIdRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.LoadTiming;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.PauseAwareClock;
@@ -420,6 +421,15 @@ public final class RequestDispatcher {
     }
   }
 
+  /**
+   * A gateway that has just reported its congestion is not silent, and the pings and handshakes of
+   * thousands of connections would lengthen its queue.
+   */
+  private boolean isQueuedAtLiveGateway(Request request) {
+    return request.getRoute().throttle.isGatewayCongested(recentNanos)
+        && clock.getTickNanos() - request.getSendTickNanos() < Timing.MAX_LAG_NANOS;
+  }
+
   private void checkRequest(Request request) {
     Request.State state = request.getState();
     boolean isBeforeDeadline = recentNanos < request.getDeadlineNanos();
@@ -434,7 +444,10 @@ public final class RequestDispatcher {
     if (request.canReceiveReply()) {
       // The connection also counts the silence of requests that expire before it would ping.
       GatewayConnection connection = request.getRoute().connection;
-      long idleNanos = connection.checkHealth(clock.getTickNanos(), request.getSendTickNanos());
+      long idleNanos =
+          isQueuedAtLiveGateway(request)
+              ? LoadTiming.LOAD_SAMPLE_INTERVAL_NANOS
+              : connection.checkHealth(clock.getTickNanos(), request.getSendTickNanos());
       // The connection may have migrated because the previous gateway cannot serve this request.
       boolean mustMove = request.needsEveryStripe() && !request.isInFlightToCurrentGateway();
       if (isBeforeDeadline && !mustMove && !request.checkLoss(clock.getTickNanos())) {

@@ -11,6 +11,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.ScriptedCluster;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage.Overload;
+import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -85,6 +86,29 @@ class OverflowRoutesTest {
         ownGateway, new Pong(0, List.of(new GatewayWeight("g1", 50)), /* isCongested= */ true));
 
     assertThat(serveRead(cluster.client)).isEqualTo("g0");
+  }
+
+  @Test
+  void usesGatewayWithSlightlyReducedWeight() {
+    cluster.sendReply(
+        ownGateway, new Pong(0, List.of(new GatewayWeight("g1", 99)), /* isCongested= */ true));
+
+    assertThat(serveRead(cluster.client)).isEqualTo("g1");
+  }
+
+  @Test
+  void postponesPingWhileOtherConnectionHearsOfCongestion() {
+    cluster.core.setGatewayIds(List.of("g0"));
+    var unused = startRead(cluster.core.createClient(cluster.core.createChannel(0, null)));
+    cluster.receiveRequest(ReadRequest.class);
+
+    for (int millis = 0; millis < 1100; millis += 50) {
+      assertThat(cluster.hasRequests()).isEqualTo(millis > 1000);
+      reportCongestion(ownGateway);
+      cluster.advanceTime(50);
+    }
+
+    assertThat(cluster.isNextRequest(Ping.class)).isTrue();
   }
 
   @Test
