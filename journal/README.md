@@ -86,6 +86,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Bounding the work of one request](decisions/request-isolation.md)
 - [One latency target per queue](decisions/one-latency-target.md)
 - [Overload](decisions/overload.md): **superseded** in part by [One latency target per queue](decisions/one-latency-target.md)
+- [Refusals below capacity](decisions/refusals-below-capacity.md)
 
 ### Transport and runtime
 
