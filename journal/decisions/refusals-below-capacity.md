@@ -15,7 +15,7 @@ The gateways' metrics and the generators' logs of that second run showed four ca
 | Change | Rule |
 |---|---|
 | Backlog | `CompletionDeficit` counts the completions that are missing against the usual rate. So many queued requests are no overload, up to 1 s of work and for 10 s. A rise of the load leaves no deficit, so it is detected as before. |
-| Overflow | A gateway whose queue exceeds 1.5 times its limit says so with its replies. For 100 ms, its clients then send first reads to other gateways, on connections that a thread shares. Their windows start at 16 requests, so a silent or congested target delays few. |
+| Overflow | A gateway whose queue exceeds 1.5 times its limit says so with its replies. For 100 ms, its clients then send first reads to other gateways, on connections that a thread shares. Their windows start at 16 requests, so a silent or congested target delays few. A gateway that has reported congestion gets no overflow for 1 s. |
 | Share | While the queue of an overload drains, completions count as admissions. |
 | Weight | The quick step of an overloaded gateway needs seven slow probes and a smoothed latency that is still above the median. There is none for 10 s after an outage. |
 | Pings | A request that has waited less than 1 s causes no ping while its gateway reports congestion to the same thread. |
@@ -40,7 +40,7 @@ The model of `AdmissionControlTest`, with a client that obeys the notices: 28 re
 | The readers are slow for 1 s | 6,966; 10, 332 | 0; 10, 544 | 5,764; 10, 427 | 0; 10, 543 |
 
 So a queue alone only hides a slow gateway, and the overflow alone cannot help if all gateways share the cause.
-PINGS
+With 2,000 connections, postponing the pings cut them from 7,430 to 4 beside slow readers, and the p99 from 683 to 583 ms. Beside the slow gateway it cut them from 4,589 to 2,297, with the same p99.
 In `LatencyWeightTest`, a rise of all latencies from 5 to 200 ms halved the weight, and now leaves it.
 
 ## Real processes
@@ -61,6 +61,7 @@ OVERLOAD
 
 - **Subtracting the backlog from the detector's input** refused the backlog of a failover. The remainder does not shrink while the queue drains, so it looked like a standing queue.
 - **A usual rate that outlived an overload** let a lasting overload of 4% queue for 380 ms instead of 250. An overload now resets it.
+- **Overflow to a gateway as soon as its own report had expired** filled the sockets when all were overloaded. In the simulator, the p99 of a lasting overload was 512 to 573 ms instead of 242 to 251. With a pause of 1 s it is 242 to 246.
 - **Retrying throttled calls** was not built. It is a queue in random order, and a burst of 2 s would exhaust a client's budget of 20 retries.
 - **Moving commits** was not built. First reads are about two thirds of the on-sale's requests, and a read has no outcome to resolve. A workload without reads still depends on the weights.
 

@@ -13,7 +13,7 @@ import java.util.function.Function;
  * per client. See journal/decisions/refusals-below-capacity.md.
  */
 final class OverflowRoutes {
-  /** A route is opened only when the earlier ones are full or congested. */
+  /** A route is opened only when the earlier ones are full or were congested. */
   private static final int MAX_CANDIDATE_COUNT = 5;
 
   /** So many reads wait if the gateway is silent, or as congested as their own. */
@@ -36,11 +36,10 @@ final class OverflowRoutes {
     }
 
     boolean tryAcquire(long nowNanos) {
-      boolean isCongested = throttle.isGatewayCongested(nowNanos);
-      if (isCongested || nowNanos - lastUseNanos >= Timing.MAX_LAG_NANOS) {
+      if (nowNanos - lastUseNanos >= Timing.MAX_LAG_NANOS) {
         windowCount = Math.min(windowCount, INITIAL_WINDOW_COUNT);
       }
-      if (isCongested || throttle.getUnansweredCount() >= windowCount) {
+      if (throttle.getUnansweredCount() >= windowCount) {
         return false;
       }
       lastUseNanos = nowNanos;
@@ -83,7 +82,7 @@ final class OverflowRoutes {
         continue;
       }
       candidateCount++;
-      if (getNotice.apply(gatewayId).isCongested(nowNanos)) {
+      if (!getNotice.apply(gatewayId).acceptsOverflow(nowNanos)) {
         continue;
       }
       Route route = routesByGatewayId.computeIfAbsent(gatewayId, this::openRoute);

@@ -2,6 +2,7 @@ package io.sealstore.client.internal.request;
 
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.runtime.LoadTiming;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ final class OverloadNotice {
 
   boolean isCongested(long nowNanos) {
     return nowNanos < congestionExpiryNanos;
+  }
+
+  /** If every gateway is overloaded, overflow would only add to the queues in the sockets. */
+  boolean acceptsOverflow(long nowNanos) {
+    return nowNanos - Timing.MAX_LAG_NANOS >= congestionExpiryNanos;
   }
 
   boolean isValid(long nowNanos) {

@@ -78,6 +78,14 @@ class OverflowRoutesTest {
     reportCongestion(cluster.getLastPeer());
 
     assertThat(serveRead(cluster.client)).isEqualTo("g0");
+
+    cluster.advanceTime(1000);
+    reportCongestion(ownGateway);
+    assertThat(serveRead(cluster.client)).isEqualTo("g0");
+
+    cluster.advanceTime(100);
+    reportCongestion(ownGateway);
+    assertThat(serveRead(cluster.client)).isEqualTo("g1");
   }
 
   @Test
