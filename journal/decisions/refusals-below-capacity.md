@@ -55,7 +55,18 @@ Four gateways and their generator shared four CPUs, with 40,000 visits a second 
 The worst second's p99 was 230 to 578 ms before, and 350 to 391 ms after, for the gateway. For the reader it was 358 to 537 and 303 to 350 ms.
 At full size, one run of 130 s had 255,891 commits/s, no refusal and a cold p99 of 301 ms. It included other changes, and its readers lost less CPU to their hosts than in the runs above.
 
-OVERLOAD
+## The cost at four times the capacity
+
+`scripts/benchmark load overload --server-cpus 4 --cpu-count 16 --bench-options "--scale 0.03"` on a quiet 32-core machine, in three alternating runs. They preceded the pause of 1 s in the overflow.
+
+| | Before | After |
+|---|---|---|
+| Commits in the burst, of capacity | 110%, 109%, 96% | 105%, 128%, 91% |
+| In its first second | 80%, 62%, 107% | **49%, 78%, 25%** |
+| Commit p99 in its first second | 367, 377, 500 ms | **408, 463, 647 ms** |
+| Commit p99 in the other seconds | 61-135 ms | 62-106 ms |
+
+The slower start is unexplained. The simulator, which has no compiler, has the same first second with both rules, and on a busy host a third of the gateways' CPU time in a first burst was compilation.
 
 ## What failed, and what was not built
 
