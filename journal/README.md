@@ -65,6 +65,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Readers evict whole partitions](decisions/eviction.md)
 - [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [One deadline for every checkpoint](decisions/checkpoint-pace.md)
+- [The log that a restart replays](decisions/replay-distance.md)
 - [Checkpoints, trim and restore](decisions/checkpoints.md): **superseded** in part by [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [Rolling checkpoints](decisions/rolling-checkpoints.md): **superseded** by [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [A reader restarts from its own files](decisions/shard-files.md): **superseded** by [Checkpoints are incremental files](decisions/checkpoint-files.md)
