@@ -23,7 +23,11 @@ final class FileDownloader {
   static final int MAX_DOWNLOAD_COUNT = 2;
 
   private record Download(
-      StoredFile file, PartialFile partialFile, RangeSource source, Consumer<Boolean> onEnd) {}
+      StoredFile file,
+      PartialFile partialFile,
+      int chunkFactor,
+      RangeSource source,
+      Consumer<Boolean> onEnd) {}
 
   private final StorageSettings settings;
   private final LocalLog log;
@@ -63,11 +67,13 @@ final class FileDownloader {
   }
 
   /**
-   * {@code onEnd} learns whether the file is durable. A failure of {@code source} ends the copy.
+   * {@code onEnd} learns whether the file is durable. A failure of {@code source} ends the copy. A
+   * chunk has {@code chunkFactor} times the size of a reply.
    */
-  void startDownload(StoredFile file, RangeSource source, Consumer<Boolean> onEnd) {
+  void startDownload(
+      StoredFile file, int chunkFactor, RangeSource source, Consumer<Boolean> onEnd) {
     downloadCount++;
-    waitingDownloads.add(new Download(file, files.createFile(file), source, onEnd));
+    waitingDownloads.add(new Download(file, files.createFile(file), chunkFactor, source, onEnd));
     requestChunks();
   }
 
@@ -79,7 +85,8 @@ final class FileDownloader {
       PartialFile partialFile = download.partialFile();
       int sizeBytes =
           partialFile.computeChunkBytes(
-              Math.min(limiter.getMaxReplyBytes(), FileMessage.MAX_READ_BYTES));
+              Math.min(
+                  download.chunkFactor() * limiter.getMaxReplyBytes(), FileMessage.MAX_READ_BYTES));
       budget.consume(sizeBytes);
       download
           .source()

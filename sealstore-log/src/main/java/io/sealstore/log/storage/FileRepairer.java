@@ -86,6 +86,7 @@ final class FileRepairer {
           && downloader.canStart(file, FileDownloader.MAX_DOWNLOAD_COUNT)) {
         downloader.startDownload(
             file,
+            /* chunkFactor= */ 1,
             (position, sizeBytes, onBytes) -> reader.readRange(file, position, sizeBytes, onBytes),
             isDurable -> handleEnd(file, isDurable));
       }

@@ -21,6 +21,12 @@ import java.util.function.Predicate;
 
 /** Copies the files that a writer offers, and confirms each when it is durable (rule 17). */
 final class UploadHandler {
+  /**
+   * With one chunk in flight, the round trip through a busy reader limits an upload, and so how
+   * often checkpoints can complete. See journal/decisions/replay-distance.md.
+   */
+  private static final int CHUNK_FACTOR = 3;
+
   private record Offer(Peer sender, long receiveNanos) {}
 
   private record PendingRead(
@@ -113,6 +119,7 @@ final class UploadHandler {
     sendersByFile.put(file, sender);
     downloader.startDownload(
         file,
+        CHUNK_FACTOR,
         (position, sizeBytes, onBytes) -> {
           Peer source = sendersByFile.getOrDefault(file, sender);
           var request = new ReadUpload(environment.createRequestId(), file, position, sizeBytes);

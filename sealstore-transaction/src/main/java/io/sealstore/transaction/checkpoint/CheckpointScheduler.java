@@ -94,6 +94,7 @@ final class CheckpointScheduler {
   private long sliceGeneration;
 
   private long markedGeneration;
+  private long rewriteGeneration;
 
   /** That of the newest tables' manifest. */
   private LogPoint slicesDuePoint = new LogPoint(0, 0);
@@ -369,11 +370,7 @@ final class CheckpointScheduler {
       }
       dueBytes += 1 + shareDueBytes;
       if (canAddWriter()) {
-        createPlanner().listSlices(share.buckets, /* isDescending= */ share.rank % 2 == 1).stream()
-            .filter(slice ->
-                writers.stream().noneMatch(each -> each.getBuckets().overlaps(slice.buckets())))
-            .findFirst()
-            .ifPresent(slice -> startSlice(share, slice, now));
+        startNextSlice(share, now);
       }
     }
     if (hasEarlySlices()) {
@@ -399,7 +396,7 @@ final class CheckpointScheduler {
             : 0;
     return shareDueBytes > Math.max(pacedBytes, dueBytes) + MAX_SHARE_LAG * shareBytes
         && share.hasWaited(Timing.RETRY_INTERVAL_NANOS) // Early slices may be about to appear.
-        && createPlanner().listSlices(share.buckets, /* isDescending= */ false).size()
+        && createPlanner().listSlices(share.buckets, /* postponesRewrites= */ false).size()
             > MAX_WRITER_COUNT;
   }
 
@@ -427,7 +424,21 @@ final class CheckpointScheduler {
                     * createPlanner().getMaxSliceBytes());
   }
 
+  /** A rewrite takes ten times as long as a delta, so a reader starts one in each generation. */
+  private void startNextSlice(Share share, LogPoint now) {
+    boolean postponesRewrites =
+        share.hasActivePredecessor() || rewriteGeneration == sliceGeneration;
+    List<Slice> slices = createPlanner().listSlices(share.buckets, postponesRewrites);
+    (share.rank % 2 == 0 ? slices : slices.reversed())
+        .stream()
+            .filter(slice ->
+                writers.stream().noneMatch(each -> each.getBuckets().overlaps(slice.buckets())))
+            .findFirst()
+            .ifPresent(slice -> startSlice(share, slice, now));
+  }
+
   private void startSlice(Share share, Slice slice, LogPoint now) {
+    rewriteGeneration = slice.baseLayers().isEmpty() ? sliceGeneration : rewriteGeneration;
     var plan =
         new FileManifest(
             createHeader(slice.buckets(), now),
@@ -460,7 +471,8 @@ final class CheckpointScheduler {
           stepTimer.arm(0);
         };
     int version = context.layouts().getLayout().clusterVersion();
-    var writer = new CheckpointWriter(compressor, settings, plan, copy, version, onProgress);
+    var writer =
+        new CheckpointWriter(environment, compressor, settings, plan, copy, version, onProgress);
     if (plan.holdsTables() || !hasEarlySlices()) {
       writer.allowManifest();
     }

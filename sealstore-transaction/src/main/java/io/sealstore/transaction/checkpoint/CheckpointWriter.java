@@ -1,21 +1,32 @@
 package io.sealstore.transaction.checkpoint;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.sealstore.log.client.FilePublisher;
 import io.sealstore.log.client.Publication;
 import io.sealstore.log.client.UploadSource;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.file.FileBuilder;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Writes one file of a checkpoint. It is uploaded, and named by a manifest, only after the state
  * has passed its audit (rule 11).
  */
 final class CheckpointWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
+
+  /** A file that takes this long is logged. */
+  private static final long SLOW_FILE_MILLIS = 1000;
+
   /**
    * The steps that may be in the store's queue, where reads wait behind them, while the writer is
    * behind its pace. On a busy reader the round trip of a step takes 30 times as long as its work.
@@ -34,6 +45,8 @@ final class CheckpointWriter {
     CLOSED
   }
 
+  private final Environment environment;
+  private final long startNanos;
   private final Worker compressor;
   private final CheckpointSettings settings;
   private final FileManifest plan;
@@ -47,6 +60,9 @@ final class CheckpointWriter {
   private int copyingStepCount;
   private int pendingStepCount;
   private long lastStepBytes;
+  private long stepCount;
+  private long copyMillis;
+  private long auditMillis;
   private @Nullable UploadSource upload;
   private @Nullable Publication publication;
 
@@ -57,12 +73,15 @@ final class CheckpointWriter {
    * @param onProgress follows each event of the copy, with the bytes that count towards the pace
    */
   CheckpointWriter(
+      Environment environment,
       Worker compressor,
       CheckpointSettings settings,
       FileManifest plan,
       FileCopy copy,
       int clusterVersion,
       LongConsumer onProgress) {
+    this.environment = environment;
+    this.startNanos = environment.getNanoTime();
     this.compressor = compressor;
     this.settings = settings;
     this.plan = plan;
@@ -132,6 +151,7 @@ final class CheckpointWriter {
       return 0;
     }
     phase = Phase.PUBLISHING;
+    auditMillis = getElapsedMillis() - copyMillis;
     UploadSource source = Objects.requireNonNull(upload);
     // The catalog learns of the manifest from the log, like that of every other reader.
     publication =
@@ -146,6 +166,19 @@ final class CheckpointWriter {
   }
 
   void close() {
+    LOG.atLevel(getElapsedMillis() >= SLOW_FILE_MILLIS ? Level.INFO : Level.DEBUG)
+        .log(
+            "Closed file of generation={} buckets={} in phase={} after elapsedMillis={} with copyMillis={}"
+                + " auditMillis={} stepCount={} layerCount={} sizeBytes={}",
+            plan.generation(),
+            getBuckets(),
+            phase,
+            getElapsedMillis(),
+            copyMillis,
+            auditMillis,
+            stepCount,
+            plan.files().size(),
+            getFileBytes());
     phase = Phase.CLOSED;
     copy.stopCopy();
     if (publication != null) {
@@ -154,11 +187,16 @@ final class CheckpointWriter {
     compressor.submitTask(builder::close);
   }
 
+  private long getElapsedMillis() {
+    return NANOSECONDS.toMillis(environment.getNanoTime() - startNanos);
+  }
+
   private void compressStep(FileCopy.Step step) {
     if (phase != Phase.COPYING || hasLastStep) {
       return;
     }
     copyingStepCount--;
+    stepCount++;
     hasLastStep = step.isLast();
     lastStepBytes = step.visitedBytes();
     compressor.submitTask(() -> {
@@ -184,6 +222,7 @@ final class CheckpointWriter {
   private void handleFinished(UploadSource finished) {
     if (phase == Phase.FINISHING) {
       phase = Phase.COPIED;
+      copyMillis = getElapsedMillis();
       upload = finished;
       copy.releaseState();
       onProgress.accept(0);

@@ -28,8 +28,13 @@ final class SlicePlanner {
    *
    * @param baseLayers those that it extends, oldest first, or none if it holds all records
    * @param baseSnapshot the start of the newest of them
+   * @param needsRewrite true also if the rewrite is postponed
    */
-  record Slice(BucketRange buckets, List<CheckpointFile> baseLayers, long baseSnapshot) {}
+  record Slice(
+      BucketRange buckets,
+      List<CheckpointFile> baseLayers,
+      long baseSnapshot,
+      boolean needsRewrite) {}
 
   private final CheckpointCatalog catalog;
   private final long generation;
@@ -65,36 +70,44 @@ final class SlicePlanner {
   }
 
   /**
-   * Returns the due slices of {@code range} by bucket, but the full ones first, which take longest.
+   * Returns the due slices of {@code range}: first those that need a rewrite, which takes longest,
+   * and otherwise by bucket.
+   *
+   * @param postponesRewrites whether a slice below the highest limits gets a delta
    */
-  List<Slice> listSlices(BucketRange range, boolean isDescending) {
+  List<Slice> listSlices(BucketRange range, boolean postponesRewrites) {
     List<Slice> slices = new ArrayList<>();
     for (Source source : catalog.listDueSources(range, generation)) {
-      addSlices(source.buckets(), source, slices);
+      addSlices(source.buckets(), source, postponesRewrites && !hasSmallDisks, slices);
     }
-    return (isDescending ? slices.reversed() : slices)
-        .stream().sorted(Comparator.comparing(slice -> !slice.baseLayers().isEmpty())).toList();
+    slices.sort(Comparator.comparing(slice -> !slice.needsRewrite()));
+    return slices;
   }
 
-  private void addSlices(BucketRange buckets, Source source, List<Slice> slices) {
+  private void addSlices(
+      BucketRange buckets, Source source, boolean postponesRewrites, List<Slice> slices) {
     long recordBytes = state.estimateRecordBytes(buckets);
     if (recordBytes > maxSliceBytes && buckets.getBucketCount() > 1) {
       int middle = findMiddle(buckets, recordBytes);
-      addSlices(new BucketRange(buckets.from(), middle), source, slices);
-      addSlices(new BucketRange(middle, buckets.to()), source, slices);
+      addSlices(new BucketRange(buckets.from(), middle), source, postponesRewrites, slices);
+      addSlices(new BucketRange(middle, buckets.to()), source, postponesRewrites, slices);
       return;
     }
     List<CheckpointFile> layers = source.checkpoint().manifest().files();
     long baseSnapshot = Position.getSnapshotAt(source.getStartOffset());
+    boolean needsRewrite =
+        needsRewrite(buckets, layers, recordBytes, buckets.from() * GOLDEN_RATIO % 1);
     boolean isFull =
         layers.isEmpty()
             || hasFullDisks
-            || needsRewrite(buckets, layers, recordBytes)
+            || (postponesRewrites
+                ? needsRewrite(buckets, layers, recordBytes, /* variation= */ 1)
+                : needsRewrite)
             || !state.store().hasDeletedKeys(buckets, baseSnapshot);
     slices.add(
         isFull
-            ? new Slice(buckets, List.of(), ChangeCursor.NO_BASE)
-            : new Slice(buckets, layers, baseSnapshot));
+            ? new Slice(buckets, List.of(), ChangeCursor.NO_BASE, /* needsRewrite= */ true)
+            : new Slice(buckets, layers, baseSnapshot, needsRewrite));
   }
 
   /** Divides by size, so that a large partition does not leave a series of empty slices. */
@@ -111,8 +124,8 @@ final class SlicePlanner {
   }
 
   /** On small disks, the next delta counts too, and is expected to be as large as the last. */
-  private boolean needsRewrite(BucketRange buckets, List<CheckpointFile> layers, long recordBytes) {
-    double variation = buckets.from() * GOLDEN_RATIO % 1;
+  private boolean needsRewrite(
+      BucketRange buckets, List<CheckpointFile> layers, long recordBytes, double variation) {
     long layerBytes = layers.stream().mapToLong(layer -> layer.estimatePlainBytes(buckets)).sum();
     double maxRatio = MIN_SIZE_RATIO + variation;
     if (hasSmallDisks) {

@@ -33,6 +33,10 @@ final class WriterShares {
       this.rank = predecessors.size();
     }
 
+    boolean hasActivePredecessor() {
+      return !predecessorIds.stream().allMatch(auditor::isSilent);
+    }
+
     boolean isOwn() {
       return predecessorIds.isEmpty();
     }
