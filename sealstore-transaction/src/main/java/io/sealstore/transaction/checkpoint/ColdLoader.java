@@ -34,6 +34,9 @@ final class ColdLoader {
   /** The lookups for deferred writes and purges. They do not queue behind those of reads. */
   private static final int MAX_BACKGROUND_LOOKUP_COUNT = 32;
 
+  /** So many may run while they delay no lookup of a read. */
+  private static final int MAX_SMALL_LOOKUP_COUNT = 256;
+
   private static final int MAX_SCAN_COUNT = 3;
   private static final int STEPS_PER_SCAN = 16;
 
@@ -236,8 +239,9 @@ final class ColdLoader {
   }
 
   private boolean canStartLookup() {
-    return backgroundLookupCount < MAX_BACKGROUND_LOOKUP_COUNT
-        && scansByBuckets.size() < MAX_SCAN_COUNT;
+    int maxCount =
+        fetcher.hasFullLookupLane() ? MAX_BACKGROUND_LOOKUP_COUNT : MAX_SMALL_LOOKUP_COUNT;
+    return backgroundLookupCount < maxCount && scansByBuckets.size() < MAX_SCAN_COUNT;
   }
 
   private boolean hasDeferredWrite(long partitionHash) {

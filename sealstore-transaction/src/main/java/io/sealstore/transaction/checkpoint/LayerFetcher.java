@@ -131,6 +131,11 @@ final class LayerFetcher {
     return estimateBytes(layers, new HashRange(partitionHash, partitionHash)) == 0;
   }
 
+  /** Returns whether the reads of another lookup would wait, or an index is being read. */
+  boolean hasFullLookupLane() {
+    return lookupLane.reader().isFull() || !waitersByIndexFile.isEmpty();
+  }
+
   void setRestoring(boolean newIsRestoring) {
     isRestoring = newIsRestoring;
   }

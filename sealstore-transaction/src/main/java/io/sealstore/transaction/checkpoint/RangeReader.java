@@ -40,8 +40,13 @@ final class RangeReader {
     startReads();
   }
 
+  /** Returns whether another read would have to wait. */
+  boolean isFull() {
+    return pendingBytes >= maxPendingBytes;
+  }
+
   private void startReads() {
-    while (pendingBytes < maxPendingBytes && !waitingReads.isEmpty()) {
+    while (!isFull() && !waitingReads.isEmpty()) {
       Read read = waitingReads.remove();
       if (!read.isCancelled().getAsBoolean()) {
         pendingBytes += read.range().sizeBytes();
