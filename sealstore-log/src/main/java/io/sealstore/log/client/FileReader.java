@@ -58,6 +58,7 @@ public final class FileReader {
   private final Map<String, Long> penaltyEndNanosByNode = new HashMap<>();
 
   private final Map<String, Long> replyNanosByNode = new HashMap<>();
+  private final Map<String, Long> pendingBytesByNode = new HashMap<>();
   private int readCount;
 
   public FileReader(NodeContext context) {
@@ -103,7 +104,9 @@ public final class FileReader {
         Comparator.comparing((String nodeId) -> !memberIds.contains(nodeId))
             .thenComparing(
                 nodeId -> penaltyEndNanosByNode.getOrDefault(nodeId, nowNanos) - nowNanos > 0)
-            .thenComparing(nodeId -> !localIds.contains(nodeId)));
+            .thenComparing(nodeId -> !localIds.contains(nodeId))
+            // A scan waits for its slowest read, so a busy replica must get fewer.
+            .thenComparingLong(nodeId -> pendingBytesByNode.getOrDefault(nodeId, 0L)));
     return nodeIds;
   }
 
@@ -122,6 +125,7 @@ public final class FileReader {
         requestId,
         new Request(read, nodeId, peer, environment.getNanoTime(), /* isHedged= */ false));
     ReadFile range = read.range;
+    pendingBytesByNode.merge(nodeId, (long) range.sizeBytes(), Long::sum);
     peer.send(new ReadFile(requestId, range.file(), range.position(), range.sizeBytes()));
     timer.arm(Timing.RETRY_INTERVAL_NANOS);
   }
@@ -133,13 +137,13 @@ public final class FileReader {
     }
     replyNanosByNode.put(request.nodeId(), environment.getNanoTime());
     Read read = request.read();
-    read.pendingRequestCount--;
+    finishRequest(request);
     if (data.bytes().length != read.range.sizeBytes()) {
       askNextNode(read);
       return;
     }
     if (read.pendingRequestCount > 0) {
-      requests.values().removeIf(other -> other.read().equals(read));
+      removeRequests(other -> other.read().equals(read)).forEach(this::finishRequest);
     }
     read.onBytes.accept(data.bytes());
   }
@@ -172,13 +176,22 @@ public final class FileReader {
   }
 
   private void failRequests(Predicate<Request> hasFailed) {
-    List<Request> failedRequests = requests.values().stream().filter(hasFailed).toList();
-    requests.values().removeIf(hasFailed);
-    for (Request request : failedRequests) {
+    for (Request request : removeRequests(hasFailed)) {
       penalizeNode(request.nodeId());
-      request.read().pendingRequestCount--;
+      finishRequest(request);
       askNextNode(request.read());
     }
+  }
+
+  private List<Request> removeRequests(Predicate<Request> filter) {
+    List<Request> removedRequests = requests.values().stream().filter(filter).toList();
+    requests.values().removeIf(filter);
+    return removedRequests;
+  }
+
+  private void finishRequest(Request request) {
+    request.read().pendingRequestCount--;
+    pendingBytesByNode.merge(request.nodeId(), (long) -request.read().range.sizeBytes(), Long::sum);
   }
 
   private void penalizeNode(String nodeId) {

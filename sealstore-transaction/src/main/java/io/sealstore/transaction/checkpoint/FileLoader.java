@@ -32,6 +32,9 @@ final class FileLoader {
   /** Each has at most one step in the store's queue, where it delays reads and replay. */
   private static final int MAX_SCAN_COUNT = 5;
 
+  /** After the replay, a step spends most of its time waiting for threads that answer reads. */
+  private static final int MAX_SERVING_SCAN_COUNT = 10;
+
   /** A scan's buckets become resident together, after about this many steps. */
   private static final int STEPS_PER_SCAN = 16;
 
@@ -99,7 +102,10 @@ final class FileLoader {
         waitingScans.stream().filter(scan -> !scan.buckets().overlaps(firstBuckets)).toList();
     waitingScans.removeIf(scan -> !scan.buckets().overlaps(firstBuckets));
     waitingScans.addAll(laterScans);
-    services.fetcher().setRestoring(true);
+    services
+        .fetcher()
+        .startRestore(
+            plan.listFiles().stream().map(file -> file.stored().stripeIndex()).distinct().count());
     if (plan.tables().hasChunks()) {
       finishTables();
     } else {
@@ -118,7 +124,7 @@ final class FileLoader {
     }
     scansByBuckets.values().forEach(Fetch::cancel);
     lookupsByHash.values().forEach(Fetch::cancel);
-    services.fetcher().setRestoring(false);
+    services.fetcher().finishRestore();
   }
 
   /** Spares a new partition its lookup. */
@@ -155,9 +161,10 @@ final class FileLoader {
 
   /** Starts the next scans, if earlier ones have ended. */
   void continueScans() {
-    while (hasTables && scansByBuckets.size() < MAX_SCAN_COUNT && !waitingScans.isEmpty()) {
+    while (hasTables && scansByBuckets.size() < MAX_SERVING_SCAN_COUNT && !waitingScans.isEmpty()) {
       if (listener.isCatchingUp()) {
-        if (state.replayer().getLogBytes() < nextScanLogBytes) {
+        if (scansByBuckets.size() >= MAX_SCAN_COUNT
+            || state.replayer().getLogBytes() < nextScanLogBytes) {
           return;
         }
         nextScanLogBytes += estimatePlainBytes(waitingScans.element());

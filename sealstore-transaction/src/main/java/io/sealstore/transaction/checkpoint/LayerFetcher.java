@@ -46,6 +46,11 @@ final class LayerFetcher {
   /** A restore's scans read each byte once, so its lookups get only this part of their lane. */
   private static final int RESTORE_LANE_DIVISOR = 4;
 
+  /**
+   * Its scans get a lane for each stripe, up to this many. Commits wait behind all readers' lanes.
+   */
+  private static final int MAX_LANE_FACTOR = 2;
+
   /** The filters of about 60 million partitions. Further files are read without theirs. */
   private static final long MAX_FILTER_BYTES = 128 << 20;
 
@@ -136,8 +141,15 @@ final class LayerFetcher {
     return lookupLane.reader().isFull() || !waitersByIndexFile.isEmpty();
   }
 
-  void setRestoring(boolean newIsRestoring) {
-    isRestoring = newIsRestoring;
+  /** Favors the scans, of files on {@code stripeCount} stripes, until {@link #finishRestore}. */
+  void startRestore(long stripeCount) {
+    isRestoring = true;
+    scanLane.reader().setMaxPendingBytes(laneBytes * Math.clamp(stripeCount, 1, MAX_LANE_FACTOR));
+  }
+
+  void finishRestore() {
+    isRestoring = false;
+    scanLane.reader().setMaxPendingBytes(laneBytes);
   }
 
   /** As {@link #fetchPartition}, for many partitions. */

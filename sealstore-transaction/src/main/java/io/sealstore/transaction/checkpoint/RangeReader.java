@@ -20,8 +20,8 @@ final class RangeReader {
 
   private final Environment environment;
   private final FileReader reader;
-  private final long maxPendingBytes;
   private final Queue<Read> waitingReads = new ArrayDeque<>();
+  private long maxPendingBytes;
   private long pendingBytes;
 
   /** The last read that starts may exceed {@code maxPendingBytes}. */
@@ -38,6 +38,11 @@ final class RangeReader {
   void readRange(FileRange range, BooleanSupplier isCancelled, Consumer<byte[]> onBytes) {
     waitingReads.add(new Read(range, isCancelled, onBytes));
     startReads();
+  }
+
+  /** Takes effect when the next read is added or ends. */
+  void setMaxPendingBytes(long newMaxPendingBytes) {
+    maxPendingBytes = newMaxPendingBytes;
   }
 
   /** Returns whether another read would have to wait. */

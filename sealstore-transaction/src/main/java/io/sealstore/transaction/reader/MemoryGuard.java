@@ -55,6 +55,7 @@ final class MemoryGuard {
     ShardState state = currentState.get();
     long nowNanos = environment.getNanoTime();
     long maxBytes = maxMemoryBytes.getAsLong();
+    state.measureMemory();
     if (isStopped) {
       if (nowNanos - stopNanos >= MIN_STOP_NANOS && trimOffset.getAsLong() > stopTrimOffset) {
         isStopped = false;

@@ -74,19 +74,24 @@ final class MemoryReclaimer {
     ShardState state = currentState.get();
     RecordStore store = state.getStore();
     long baseBytes = Math.min(MAX_BASE_UNDO_BYTES, settings.memoryLimitBytes() / 2);
-    // A reader that catches up passes minutes of the log in seconds, so it must not grow further.
-    long spareBytes =
-        isServing.getAsBoolean()
-            ? getStoreLimitBytes(state) - store.getUsedBytes()
-            : store.getUndoBytes();
-    store.setUndoLimit(Math.max(baseBytes, spareBytes));
-    double share = store.getUndoBytes() > baseBytes ? MIN_RETENTION_SHARE : 1;
+    long limitBytes = getStoreLimitBytes(state);
+    boolean mayGrow = isServing.getAsBoolean();
+    long catchUpSnapshot = state.getCatchUpSnapshot();
+    long retentionNanos = settings.snapshotRetentionNanos();
     retention.addSample(environment.getNanoTime(), state.getAppliedSnapshot());
-    store.discardSnapshotsBelow(
-        retention.findLowestSnapshot((long) (share * settings.snapshotRetentionNanos())));
-    if (store.getUsedBytes() > getStoreLimitBytes(state)) {
-      store.discardSnapshotsBelow(state.getCatchUpSnapshot());
-    }
+    long fullSnapshot = retention.findLowestSnapshot(retentionNanos);
+    long shortSnapshot =
+        retention.findLowestSnapshot((long) (MIN_RETENTION_SHARE * retentionNanos));
+    // On the event loop, this would stop replay until the store's queue is empty.
+    store.submitTask(() -> {
+      // A reader that catches up passes minutes of the log in seconds, so it must not grow further.
+      long spareBytes = mayGrow ? limitBytes - store.getUsedBytes() : store.getUndoBytes();
+      store.setUndoLimit(Math.max(baseBytes, spareBytes));
+      store.discardSnapshotsBelow(store.getUndoBytes() > baseBytes ? shortSnapshot : fullSnapshot);
+      if (store.getUsedBytes() > limitBytes) {
+        store.discardSnapshotsBelow(catchUpSnapshot);
+      }
+    });
     runStep();
   }
 

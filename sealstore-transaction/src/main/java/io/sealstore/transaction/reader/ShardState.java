@@ -34,6 +34,7 @@ final class ShardState implements AutoCloseable {
   private @Nullable PartialStore partialStore;
 
   private volatile boolean isCorrupt;
+  private long storeBytes;
   private long appliedOffset;
   private long overdueOffset;
   private long nextOverdueOffset;
@@ -72,9 +73,18 @@ final class ShardState implements AutoCloseable {
     return partialStore;
   }
 
-  /** Returns the native memory of the store, the evicted partitions and their deferred writes. */
+  /**
+   * Returns the native memory of the store at its last measurement, of the evicted partitions and
+   * of their deferred writes.
+   */
   long getMemoryBytes() {
-    return store.getMemoryBytes() + coldPartitions.getSizeBytes();
+    return storeBytes + coldPartitions.getSizeBytes();
+  }
+
+  /** Does not wait for the store, so that the event loop and the worker keep overlapping. */
+  void measureMemory() {
+    store.submitQuery(
+        /* recordCount= */ 0, store::getMemoryBytes, sizeBytes -> storeBytes = sizeBytes);
   }
 
   /** Returns the size of the writes that wait for a restore to load their partitions. */
