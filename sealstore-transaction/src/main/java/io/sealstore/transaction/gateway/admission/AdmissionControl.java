@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.Key;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Overload;
@@ -304,10 +305,18 @@ public final class AdmissionControl {
     return null;
   }
 
-  void finishCall(ClientCall call) {
+  void finishCall(ClientCall call, ClientMessage reply) {
     addLoad(call, -1);
     sendChangedWeights(call.session());
-    if (call.kind() != ClientCall.Kind.LONG_POLL) {
+    if (call.kind() == ClientCall.Kind.LONG_POLL) {
+      return;
+    }
+    if (call.kind() != ClientCall.Kind.COMMIT
+        && reply instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.OVERLOADED) {
+      // As completions, a reader's refusals and their retries would pass for capacity.
+      concurrency.recordRefusals(1);
+    } else {
       concurrency.recordCompletion();
     }
   }

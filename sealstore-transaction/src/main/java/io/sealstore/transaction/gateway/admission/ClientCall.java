@@ -217,7 +217,7 @@ public final class ClientCall implements Consumer<ClientMessage> {
       finishStage(kind == Kind.COMMIT ? RequestStage.CHECKS : RequestStage.READER);
       admission.slowRequests.recordRequest(this, durationNanos, nanosByStage, traceId, reply);
     }
-    admission.finishCall(this);
+    admission.finishCall(this, reply);
     if (kind == Kind.READ) {
       session.finishRead(reply);
     } else {

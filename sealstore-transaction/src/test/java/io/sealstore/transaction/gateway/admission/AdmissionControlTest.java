@@ -65,6 +65,9 @@ class AdmissionControlTest {
         ClientCall call = admission.admitRequest(session, kind, 0, priority, false, requestBytes);
         if (call == null) {
           refusalCount++;
+        } else if (queue.size() >= maxQueueCount) {
+          readerRefusalCount++;
+          call.sendReply(AdmissionControl.createRefusal(0));
         } else if (kind != Kind.LONG_POLL) {
           queue.add(new QueuedCall(call, nowMillis));
         }
@@ -85,6 +88,8 @@ class AdmissionControlTest {
           new DiskPressureTracker(environment));
   private int capacityPerMilli = CAPACITY_PER_MILLI;
   private long baseDelayMillis = 2;
+  private int maxQueueCount = Integer.MAX_VALUE;
+  private long readerRefusalCount;
   private long completionCount;
   private long maxDelayMillis;
 
@@ -346,6 +351,23 @@ class AdmissionControlTest {
 
     assertThat(queue).hasSizeGreaterThan(2 * ConcurrencyLimit.MIN_LIMIT);
     assertThat(sendPercent).isBetween(40, 90);
+  }
+
+  /** The reader's queue is shorter than the detector's target, and refusing costs it CPU. */
+  @Test
+  void refusesInPlaceOfReaderWhoseQueueIsFull() {
+    var source = startAtFourFifthsOfCapacity();
+    source.kind = Kind.VALIDATION;
+    maxQueueCount = 4000;
+    source.requestsPerMilli = 70;
+    runMillis(1000, source);
+    readerRefusalCount = 0;
+
+    runMillis(5000, source);
+
+    assertThat(readerRefusalCount).isZero();
+    assertThat(completionCount).isEqualTo(5000 * 35);
+    assertThat(maxDelayMillis).isLessThan(40);
   }
 
   @Test
