@@ -17,11 +17,11 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.LogTime;
+import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.store.DueRecord;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +49,7 @@ final class PurgeScheduler {
   private static final class Purge {
     final List<DueRecord> records;
     final long dueMillis;
+    long requestId;
     @Nullable Peer gateway;
     long deadlineNanos;
 
@@ -74,6 +75,13 @@ final class PurgeScheduler {
   private final PurgeGateway gateways;
   private long resumeNanos;
   private boolean isRoundDue;
+  private boolean isRoundRunning;
+
+  /** The records of the last round, as an estimate for the next. */
+  private int lastRecordCount;
+
+  /** A copy, because a round may change that of the scan on another thread. */
+  private long version1DueMillis = Validity.NEVER;
 
   PurgeScheduler(NodeContext context, Shard shard) {
     this.context = context;
@@ -95,7 +103,7 @@ final class PurgeScheduler {
 
   /** As {@link RecordStore#findDueMillis}, for the records that are not in the store's queue. */
   long findDueMillis() {
-    long dueMillis = version1Scan.getDueMillis();
+    long dueMillis = version1DueMillis;
     for (Purge purge : purgesByRequestId.values()) {
       dueMillis = Math.min(dueMillis, purge.dueMillis);
     }
@@ -109,68 +117,115 @@ final class PurgeScheduler {
   /** Forgets the purges of a discarded state. The next state queues all of its records anew. */
   void discardPurges() {
     purgesByRequestId.clear();
+    isRoundRunning = false;
   }
 
   /** Sends the purges that are due. {@code state} must be readable and recent. */
   void continuePurges(ShardState state) {
-    if (!isRoundDue) {
+    if (!isRoundDue || isRoundRunning) {
       return;
     }
     isRoundDue = false;
-    List<Purge> purges = removeEndedPurges(state);
-    if (!isPaused()) {
-      addNewPurges(state, purges);
-    }
-    purges.forEach(purge -> sendPurge(state, purge));
-  }
-
-  private void addNewPurges(ShardState state, List<Purge> purges) {
-    RecordStore store = state.getStore();
-    int maxCount = Math.min(PURGES_PER_ROUND, MAX_OPEN_PURGE_COUNT - purgesByRequestId.size());
-    long dueMillis = store.getLogTime().millis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
-    for (int count = purges.size(); count < maxCount && store.hasDueRecords(dueMillis); count++) {
-      purges.add(new Purge(store.findDueMillis(), store.takeDueRecords(dueMillis, KEYS_PER_PURGE)));
-    }
-    if (purges.size() < maxCount) {
-      purges.add(
-          new Purge(dueMillis, version1Scan.findDueRecords(state, dueMillis, KEYS_PER_PURGE)));
+    var round = new Round(state);
+    if (state.hasAllRecords()) {
+      // Waiting for the store would make the loop and the worker alternate during a backlog.
+      isRoundRunning = true;
+      state.getStore().submitQuery(lastRecordCount, round::readStore, Round::sendPurges);
     } else {
-      backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
+      // A partition must be resident in the same state in which its records are due.
+      round.readStore().sendPurges();
     }
-    purges.removeIf(purge -> purge.records.isEmpty());
   }
 
-  /** Returns those that have records left, up to one round of them. */
-  private List<Purge> removeEndedPurges(ShardState state) {
-    List<Purge> incomplete = new ArrayList<>();
-    long nowNanos = environment.getNanoTime();
-    Iterator<Purge> purges = purgesByRequestId.values().iterator();
-    while (purges.hasNext() && incomplete.size() < PURGES_PER_ROUND) {
-      Purge purge = purges.next();
-      if (state.getAppliedSnapshot() < purge.resultPosition && nowNanos < purge.deadlineNanos) {
-        continue;
+  /** Examines the purges that have ended, and starts new ones, at one snapshot. */
+  private final class Round {
+    final ShardState state;
+    final long snapshot;
+    final int openCount = purgesByRequestId.size();
+    final boolean mayAddPurges = !isPaused();
+    final long delayMillis = NANOSECONDS.toMillis(getReplicaDelayNanos());
+    final List<Purge> endedPurges = new ArrayList<>();
+
+    // The results of readStore.
+    final List<Purge> purges = new ArrayList<>();
+    LogTime time = LogTime.ZERO;
+    int examinedCount;
+    int purgedCount;
+    boolean hasBacklog;
+
+    Round(ShardState state) {
+      this.state = state;
+      this.snapshot = state.getAppliedSnapshot();
+      long nowNanos = environment.getNanoTime();
+      for (Purge purge : purgesByRequestId.values()) {
+        if (snapshot >= purge.resultPosition || nowNanos >= purge.deadlineNanos) {
+          endedPurges.add(purge);
+        }
       }
-      purges.remove();
-      if (purge.resultPosition == UNANSWERED) {
-        gateways.recordFailure(requireNonNull(purge.gateway));
+    }
+
+    /** May run on the store's worker. The loop uses no purge's records until it has ended. */
+    Round readStore() {
+      time = state.getStore().getLogTime();
+      while (examinedCount < endedPurges.size() && purges.size() < PURGES_PER_ROUND) {
+        examinePurge(endedPurges.get(examinedCount++), purges);
       }
+      if (mayAddPurges) {
+        addNewPurges(state.getStore());
+      }
+      return this;
+    }
+
+    private void examinePurge(Purge purge, List<Purge> incomplete) {
       int recordCount = purge.records.size();
       state.getStore().prefetchRecords(purge.records.stream().map(DueRecord::key).toList());
       purge.records.removeIf(record -> !state.getStore().isStored(record));
-      purgedCounter.add(recordCount - purge.records.size());
+      purgedCount += recordCount - purge.records.size();
       if (!purge.records.isEmpty()) {
         incomplete.add(purge);
       }
     }
-    return incomplete;
+
+    private void addNewPurges(RecordStore store) {
+      int maxCount = Math.min(PURGES_PER_ROUND, MAX_OPEN_PURGE_COUNT - openCount + examinedCount);
+      long dueMillis = time.millis() - delayMillis;
+      while (purges.size() < maxCount && store.hasDueRecords(dueMillis)) {
+        purges.add(
+            new Purge(store.findDueMillis(), store.takeDueRecords(dueMillis, KEYS_PER_PURGE)));
+      }
+      hasBacklog = purges.size() >= maxCount;
+      if (!hasBacklog) {
+        purges.add(
+            new Purge(
+                dueMillis,
+                version1Scan.findDueRecords(store, snapshot, dueMillis, KEYS_PER_PURGE)));
+      }
+      purges.removeIf(purge -> purge.records.isEmpty());
+    }
+
+    void sendPurges() {
+      isRoundRunning = false;
+      version1DueMillis = version1Scan.getDueMillis();
+      purgedCounter.add(purgedCount);
+      for (Purge purge : endedPurges.subList(0, examinedCount)) {
+        purgesByRequestId.remove(purge.requestId);
+        if (purge.resultPosition == UNANSWERED) {
+          gateways.recordFailure(requireNonNull(purge.gateway));
+        }
+      }
+      if (hasBacklog) {
+        backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
+      }
+      lastRecordCount = purges.stream().mapToInt(purge -> purge.records.size()).sum();
+      purges.forEach(purge -> sendPurge(state, snapshot, time, purge));
+    }
   }
 
   /**
    * A record that a pin keeps present stays in the purge, for a later request. So does one whose
    * partition is still being loaded: a deferred write may have renewed it.
    */
-  private void sendPurge(ShardState state, Purge purge) {
-    LogTime time = state.getStore().getLogTime();
+  private void sendPurge(ShardState state, long snapshot, LogTime time, Purge purge) {
     List<Key> keys =
         purge.records.stream()
             .filter(record -> state.isResident(record.key().getPartitionHash()))
@@ -178,13 +233,13 @@ final class PurgeScheduler {
             .map(DueRecord::key)
             .limit(KEYS_PER_PURGE)
             .toList();
-    long requestId = environment.createRequestId();
+    purge.requestId = environment.createRequestId();
     purge.gateway = keys.isEmpty() || isPaused() ? null : gateways.findGateway();
     purge.deadlineNanos = environment.getNanoTime() + Timing.MAX_LAG_NANOS;
     purge.resultPosition = purge.gateway == null ? 0 : UNANSWERED;
-    purgesByRequestId.put(requestId, purge);
+    purgesByRequestId.put(purge.requestId, purge);
     if (purge.gateway != null) {
-      purge.gateway.send(new PurgeRequest(requestId, state.getAppliedSnapshot(), keys));
+      purge.gateway.send(new PurgeRequest(purge.requestId, snapshot, keys));
     }
   }
 

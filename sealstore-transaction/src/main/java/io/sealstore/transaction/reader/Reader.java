@@ -162,7 +162,9 @@ public final class Reader {
     store.submitQuery(
         /* recordCount= */ 0,
         () -> Math.min(purgeDueMillis, store.findDueMillis()),
-        dueMillis -> {
+        storeDueMillis -> {
+          // A round of purges may have taken records from the store meanwhile.
+          long dueMillis = Math.min(storeDueMillis, purges.findDueMillis());
           purgeLagMillis = isLoaded ? Math.max(0, logTimeMillis - dueMillis) : 0;
           gateway.send(
               new ReaderProgress(

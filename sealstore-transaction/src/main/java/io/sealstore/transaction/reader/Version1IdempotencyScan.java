@@ -7,6 +7,7 @@ import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.transaction.store.DueRecord;
+import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.ScanResult;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -41,21 +42,14 @@ final class Version1IdempotencyScan {
   }
 
   /** Returns those of the next {@code rowCount} records that expire by {@code timeMillis}. */
-  List<DueRecord> findDueRecords(ShardState state, long timeMillis, int rowCount) {
+  List<DueRecord> findDueRecords(RecordStore store, long snapshot, long timeMillis, int rowCount) {
     if (partitions.isEmpty()) {
       return List.of();
     }
     Key partition = partitions.get(partitionIndex);
     ScanResult page =
-        state
-            .getStore()
-            .scanPartition(
-                partition,
-                range,
-                /* isReverse= */ false,
-                state.getAppliedSnapshot(),
-                rowCount,
-                PAGE_BYTES);
+        store.scanPartition(
+            partition, range, /* isReverse= */ false, snapshot, rowCount, PAGE_BYTES);
     if (page.hasMore()) {
       range =
           new SortKeyRange(
