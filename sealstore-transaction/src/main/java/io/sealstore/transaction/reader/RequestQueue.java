@@ -2,6 +2,7 @@ package io.sealstore.transaction.reader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.Position;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -9,9 +10,9 @@ import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Holds requests of type {@code R}, bounded in bytes and time, until their position is applied. */
@@ -45,6 +46,9 @@ final class RequestQueue<R> {
 
   private static final int WAITER_BYTES = 256;
 
+  /** A longer queue is searched for timeouts less often, so it does not delay replay further. */
+  private static final int VISITS_PER_TICK = 4096;
+
   /**
    * Exceeds the time from a grant to its release even under load, because a retry that reads any
    * earlier loses the same conflict again. See journal/decisions/fairness.md.
@@ -58,15 +62,19 @@ final class RequestQueue<R> {
   private final Counter waitCounter;
   private final Counter preferredTimeoutCounter;
 
-  /** The requests since the last {@link #removeReady}, most of which never enter the heap. */
+  /** The requests since the last {@link #removeReady}, most of which never wait. */
   private final List<Waiter<R>> arrivals = new ArrayList<>();
 
-  private final PriorityQueue<Waiter<R>> waiters =
-      new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.awaitedPosition));
+  /** By the offset of {@code awaitedPosition}. No list is empty. */
+  private final NavigableMap<Long, List<Waiter<R>>> waitersByOffset = new TreeMap<>();
+
   private final List<Waiter<R>> readyWaiters = new ArrayList<>();
   private long arrivalBytes;
   private long waiterBytes;
   private long lastSnapshot;
+
+  /** The visits of the last search for timeouts that no tick has paid for yet. */
+  private int excessVisitCount;
 
   RequestQueue(Environment environment, long maxBytes, Consumer<Waiter<R>> timeoutHandler) {
     this.maxBytes = maxBytes;
@@ -102,9 +110,12 @@ final class RequestQueue<R> {
    */
   List<Waiter<R>> removeReady(long snapshot) {
     readyWaiters.clear();
-    while (!waiters.isEmpty() && waiters.element().awaitedPosition <= snapshot) {
-      waiterBytes -= waiters.element().sizeBytes;
-      readyWaiters.add(waiters.remove());
+    while (!waitersByOffset.isEmpty()
+        && Position.getSnapshotAt(waitersByOffset.firstKey()) <= snapshot) {
+      for (Waiter<R> waiter : waitersByOffset.pollFirstEntry().getValue()) {
+        waiterBytes -= waiter.sizeBytes;
+        readyWaiters.add(waiter);
+      }
     }
     for (int index = 0; index < arrivals.size(); index++) {
       Waiter<R> waiter = arrivals.get(index);
@@ -113,27 +124,41 @@ final class RequestQueue<R> {
       } else {
         waitCounter.increment();
         waiterBytes += waiter.sizeBytes;
-        waiters.add(waiter);
+        addWaiter(waiter);
       }
     }
     arrivals.clear();
     arrivalBytes = 0;
     lastSnapshot = snapshot;
-    if (!waiters.isEmpty()) {
+    if (!waitersByOffset.isEmpty()) {
       timer.arm(Timing.FAST_TICK_NANOS);
     }
     return readyWaiters;
   }
 
+  private void addWaiter(Waiter<R> waiter) {
+    waitersByOffset
+        .computeIfAbsent(Position.getOffset(waiter.awaitedPosition), _ -> new ArrayList<>())
+        .add(waiter);
+  }
+
   private void handleTick() {
     clock.advanceTime();
-    List<Waiter<R>> overdueWaiters = waiters.stream().filter(this::isOverdue).toList();
-    waiters.removeIf(this::isOverdue);
+    excessVisitCount = Math.max(0, excessVisitCount - VISITS_PER_TICK);
+    if (excessVisitCount > 0) {
+      return;
+    }
+    List<Waiter<R>> overdueWaiters = new ArrayList<>();
+    for (List<Waiter<R>> waiters : waitersByOffset.values()) {
+      excessVisitCount += waiters.size();
+      waiters.removeIf(waiter -> isOverdue(waiter) && overdueWaiters.add(waiter));
+    }
+    waitersByOffset.values().removeIf(List::isEmpty);
     for (Waiter<R> waiter : overdueWaiters) {
       if (waiter.awaitedPosition > waiter.position) {
         preferredTimeoutCounter.increment();
         waiter.awaitedPosition = waiter.position;
-        waiters.add(waiter);
+        addWaiter(waiter);
       } else {
         waiterBytes -= waiter.sizeBytes;
         timeoutHandler.accept(waiter);
