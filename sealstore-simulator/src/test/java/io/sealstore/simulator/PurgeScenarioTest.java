@@ -116,6 +116,21 @@ class PurgeScenarioTest {
     assertThat(listExpiredKeys(position)).containsExactly(createHold(0));
   }
 
+  /** A pause of 500 ms after each conflict would nearly stop the purges of a busy shard. */
+  @Test
+  void repeatsPurgeOfSecondReplicaWithoutPauseAfterConflictWithClient() {
+    cluster.getNodes(Role.READER).getFirst().kill();
+    MessageRule purges = holdPurges(cluster);
+    putHolds(100);
+    cluster.pollUntil("a purge is sent", () -> !purges.getHeldMessages().isEmpty());
+    commitWrites(writes -> writes.put(createHold(0), new byte[1]));
+
+    purges.releaseMessages();
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(cluster.getNodes(Role.READER).get(1).getMetric("reader_expiring_records")).isZero();
+  }
+
   @Test
   void reportsPurgeLagAndAppendsNothingOnceAllIsPurged() {
     MessageRule purges = holdPurges(cluster);

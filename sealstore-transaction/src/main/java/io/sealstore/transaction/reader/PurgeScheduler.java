@@ -56,6 +56,11 @@ final class PurgeScheduler {
     /** The snapshot from which the store shows the result of the last request. */
     long resultPosition;
 
+    boolean isAborted;
+
+    /** Whether a large part of the records was gone at the last examination. */
+    boolean hasLostManyRecords;
+
     Purge(long dueMillis, List<DueRecord> records) {
       this.dueMillis = dueMillis;
       this.records = new ArrayList<>(records);
@@ -181,6 +186,7 @@ final class PurgeScheduler {
       state.getStore().prefetchRecords(purge.records.stream().map(DueRecord::key).toList());
       purge.records.removeIf(record -> !state.getStore().isStored(record));
       purgedCount += recordCount - purge.records.size();
+      purge.hasLostManyRecords = purge.records.size() <= recordCount * 3 / 4;
       if (!purge.records.isEmpty()) {
         incomplete.add(purge);
       }
@@ -211,6 +217,9 @@ final class PurgeScheduler {
         purgesByRequestId.remove(purge.requestId);
         if (purge.resultPosition == UNANSWERED) {
           gateways.recordFailure(requireNonNull(purge.gateway));
+        } else if (purge.isAborted && purge.hasLostManyRecords) {
+          // An earlier replica purges too. A conflict with a client removes only a few records.
+          pausePurges(getReplicaDelayNanos());
         }
       }
       if (hasBacklog) {
@@ -234,6 +243,7 @@ final class PurgeScheduler {
             .limit(KEYS_PER_PURGE)
             .toList();
     purge.requestId = environment.createRequestId();
+    purge.isAborted = false;
     purge.gateway = keys.isEmpty() || isPaused() ? null : gateways.findGateway();
     purge.deadlineNanos = environment.getNanoTime() + Timing.MAX_LAG_NANOS;
     purge.resultPosition = purge.gateway == null ? 0 : UNANSWERED;
@@ -249,10 +259,7 @@ final class PurgeScheduler {
       return;
     }
     purge.resultPosition = reply.outcome().position();
-    if (reply.outcome().verdict() != Verdict.COMMITTED) {
-      // For any replica but the first, the likely cause is that an earlier one purges too.
-      pausePurges(getReplicaDelayNanos());
-    }
+    purge.isAborted = reply.outcome().verdict() != Verdict.COMMITTED;
   }
 
   private void handleRefusal(Refusal refusal) {
