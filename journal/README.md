@@ -62,6 +62,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Which replica serves a read](decisions/reader-selection.md)
 - [A reader's start under peak load](decisions/reader-start.md)
 - [What a restarted reader loads first](decisions/restore-order.md)
+- [Lookups, scans and the loop of a loading reader](decisions/file-loading.md)
 - [Readers evict whole partitions](decisions/eviction.md)
 - [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [One deadline for every checkpoint](decisions/checkpoint-pace.md)

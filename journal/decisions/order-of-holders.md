@@ -13,6 +13,7 @@ One method raises the offsets. Space is that of the F+1 emptiest running replica
 |---|---|---|
 | 50% | The log of feeds and of an absent standby beyond that share | It is warned about, and checkpoints plan with the other half. |
 | 75% | The delay for loading readers, and leases | These holders can start again from the newest checkpoint. |
+| 94% | What a reader [needs to load or to catch up](../bugs/disk-space/restore-restarts-on-small-disks.md), from version 6 on | It would lose all its progress. The margin covers late reports. |
 | Full | The rest of the feeds' and the standby's log | A feed must never stop commits. |
 | Never | A former primary | It takes no commits, so space gains nothing. |
 

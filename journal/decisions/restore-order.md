@@ -73,5 +73,5 @@ The change is kept for its CPU time, which is the limit where records outweigh t
 
 - **The store's thread,** at 0.35 us per record. Its profile is flat: a quarter is the key index, with its cache misses and growth, and a fifth the records that cannot be appended. A second thread needs an allocator and a key index of its own.
 - **The tables** are one file on one stripe, which all readers fetch at once while their code is cold: 2 to 3 s at full size. One file for each table would use three stripes, but changes the manifest.
-- **The loop waits for the store** for up to 9% of a restore, because two checks of the memory flush its queue every 100 ms.
+- **The loop waited for the store** for up to 9% of a restore, because checks of the memory flushed its queue. They [no longer do](file-loading.md).
 - **A loaded replica gets all reads** until the other one is loaded too, although that one holds its own part.
