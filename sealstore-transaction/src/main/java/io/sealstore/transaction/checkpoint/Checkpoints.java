@@ -237,7 +237,7 @@ public final class Checkpoints implements PartitionSource {
     }
     if (!fileLoader.isComplete()) {
       if (getEvictor().hasRoom()) {
-        fileLoader.continueScans();
+        fileLoader.continueScans(getEvictor().hasSpareMemory());
       }
     } else if (fileLoader.matchesDigest()) {
       stopLoading();

@@ -188,6 +188,11 @@ final class Evictor {
     return usedBytes <= settings.limitBytes() || dueBuckets.isEmpty();
   }
 
+  /** Returns whether the memory is so empty that nothing has had to be evicted. */
+  boolean hasSpareMemory() {
+    return pressure == Pressure.NONE && partitions.getPartitionCount() == 0;
+  }
+
   /** Returns whether the next checkpoint is due, {@code logBytes} after the last one's start. */
   boolean needsCheckpoint(long logBytes) {
     return isUrgent()

@@ -159,12 +159,17 @@ final class FileLoader {
                 listener::handleMissingFile));
   }
 
-  /** Starts the next scans, if earlier ones have ended. */
-  void continueScans() {
-    while (hasTables && scansByBuckets.size() < MAX_SERVING_SCAN_COUNT && !waitingScans.isEmpty()) {
+  /**
+   * Starts the next scans, if earlier ones have ended.
+   *
+   * @param hasSpareMemory false near the memory limit, which each running scan may exceed
+   */
+  void continueScans(boolean hasSpareMemory) {
+    int maxCount =
+        hasSpareMemory && !listener.isCatchingUp() ? MAX_SERVING_SCAN_COUNT : MAX_SCAN_COUNT;
+    while (hasTables && scansByBuckets.size() < maxCount && !waitingScans.isEmpty()) {
       if (listener.isCatchingUp()) {
-        if (scansByBuckets.size() >= MAX_SCAN_COUNT
-            || state.replayer().getLogBytes() < nextScanLogBytes) {
+        if (state.replayer().getLogBytes() < nextScanLogBytes) {
           return;
         }
         nextScanLogBytes += estimatePlainBytes(waitingScans.element());
