@@ -50,6 +50,7 @@ On contended CPUs those checks had blocked the loop for 18% of its busy time. Th
 **On one host with one storage node, the filter, the merge and the order of the scans did not shorten a load** of 12M records and its log: 8.9, 8.9, 8.6, 8.0 and 8.1 s against 8.8, 8.4, 7.4, 8.8 and 9.1 before. The store's thread and the compiler limit it there.
 The thread that decodes took 3.1 to 3.3 s instead of 3.3 to 3.9. Under traffic, a restore's lookups get a quarter of their bytes in flight. They read 280, 180 and 150 MB instead of 400, 400 and 260, with no clear change of the load's duration.
 
+Ten scans overshot a small memory limit by more than half in `EvictionScenarioTest`, so a reader near its limit keeps to five.
 The choice by pending bytes costs page cache: three storage nodes read 10 to 38% more from their disks. The larger window puts more bytes ahead of commits while readers load.
 
 ## Not adopted
