@@ -63,6 +63,8 @@ The choice by pending bytes costs page cache: three storage nodes read 10 to 38%
 
 ## What stands in the way
 
+- **A returning reader at full size** took 52 s in one run with these changes, without starting again. Its host took 0.9 to 2 of its 4 cores for 26 s, in which it replayed 150,000 to 300,000 commits/s against the cluster's 160,000.
+  Afterwards it replayed about 290,000, with 1.2 cores idle. In that run's restart of all servers, the readers were loaded after 19 to 26 s, against 25 to 40 s in a run on other machines before the filter.
 - **The loop's replay.** A fifth of it searched older generations of the conflict table, for the old snapshots of an overloaded cluster. Deferring writes took 13%. A returning reader gains only what that rate exceeds the log's 105 MB/s.
 - **Data beyond memory is limited by dirty partitions, not by lookups.** With memory for 42% of the records, one host committed 9,400 and 8,600/s, against 7,900 and 8,100 before, at 1,100 lookups/s of whole sections.
   The reader was at 138% of its limit, and the gateway refused for the checkpoint. One write keeps 500 seats in memory until the next checkpoint. With memory for 68%, there were under 100 lookups/s and 60,000 to 68,000 commits/s, against 66,000 to 71,000 before.
