@@ -72,6 +72,14 @@ With tables of 6.5 s and 1.2 s per upload in `SlowWriterScenarioTest`, the dista
 
 The old runs include 12 s of the checkpoint that followed the load, and the new ones up to 6 s, so **the old bytes and CPU are too high**. After it the old runs uploaded about 41 MB/s, against 70 MB/s now.
 
+### At full size
+
+One run had the shorter interval and the takeovers, but neither early slices nor 8 steps. The distance was 0.7 to 2.8 GB without a fault, and 6.5 GB with one reader away. A round took 8 to 13 s: 4 to 6 for the tables, and the rest for the slices.
+
+- Uploads ran at 20 MB/s per file. Their chunks now have three times the size, up to 1 MiB.
+- A rewrite of 60 MB took 4 s and more. Some readers had several in one round, and a helper duplicated the one that its replica was uploading. A reader now starts one per generation below the highest limits, and a helper writes deltas.
+- The lone replica's store thread was saturated, so its 4 steps took about 18 ms, and a slice 2 s. More than 8 steps would fill half of the store's backlog, at which the loop waits.
+
 ## What failed
 
 - Comparing the replicas' remaining bytes alone made a healthy cluster with uneven shares take over 93 slices.
