@@ -77,8 +77,20 @@ The old runs include 12 s of the checkpoint that followed the load, and the new 
 One run had the shorter interval and the takeovers, but neither early slices nor 8 steps. The distance was 0.7 to 2.8 GB without a fault, and 6.5 GB with one reader away. A round took 8 to 13 s: 4 to 6 for the tables, and the rest for the slices.
 
 - Uploads ran at 20 MB/s per file. Their chunks now have three times the size, up to 1 MiB.
-- A rewrite of 60 MB took 4 s and more. Some readers had several in one round, and a helper duplicated the one that its replica was uploading. A reader now starts one per generation below the highest limits, and a helper writes deltas.
+- A rewrite of 60 MB took 4 s and more. Some readers had several in one round, and a helper duplicated the one that its replica was uploading. A reader now limits its rewrites in each generation, and a helper writes deltas.
 - The lone replica's store thread was saturated, so its 4 steps took about 18 ms, and a slice 2 s. More than 8 steps would fill half of the store's backlog, at which the loop waits.
+
+The next run had all of that, and other changes of the readers, at 192,000 commits/s and 105 MB/s of log:
+
+| Phase | Distance, GB | |
+|---|---|---|
+| Steady | 0.5 to 1.35 | No refusal. The tables took 3 to 7 s, of which 1 s was their compression. |
+| Power loss of all servers | 1.3 | The first commit came after 11.7 s. |
+| The minute after that | Up to 3.3 | No reader writes while it loads, and the next deltas are twice as large. |
+| One reader away for 53 s | Up to 3.2 | See below. The lone replica wrote a delta in 0.2 to 0.4 s. |
+
+That run allowed one rewrite per reader and generation. **The guess** was 16 slices per shard, but the load had left 37. So the rewrites fell behind, and 71 slices reached the highest limit within three generations, while the reader was away.
+The limit is now a 16th of the shard's bytes. All six readers also wrote the same tables once, because their timeouts shrank at the same offset; each now waits an interval per predecessor. Neither change was measured at full size by itself.
 
 ## What failed
 

@@ -45,7 +45,7 @@ final class CheckpointScheduler {
   /** A takeover waits longer by the time to write and upload the tables at 20 MB/s. */
   private static final long TAKEOVER_NANOS_PER_BYTE = 50;
 
-  /** Or at 100 MB/s, once the log has grown by an interval meanwhile. */
+  /** Or at 100 MB/s, once the log has grown by an interval for each predecessor. */
   private static final long LATE_NANOS_PER_BYTE = 10;
 
   /** Once the tables have been due for this long, their writer has most probably started them. */
@@ -56,6 +56,9 @@ final class CheckpointScheduler {
 
   /** A replica is slow if it is behind the pace and this reader by this part of its share. */
   private static final double MAX_SHARE_LAG = 0.25;
+
+  /** Of the shard. It exceeds the mean rate of rewrites, so few slices reach the highest limits. */
+  private static final double MAX_REWRITTEN_SHARE = 1 / 16.0;
 
   /** Bounds the burst after a stall. */
   private static final int MAX_CREDIT_STEPS = 16;
@@ -95,6 +98,7 @@ final class CheckpointScheduler {
 
   private long markedGeneration;
   private long rewriteGeneration;
+  private long rewrittenBytes;
 
   /** That of the newest tables' manifest. */
   private LogPoint slicesDuePoint = new LogPoint(0, 0);
@@ -317,9 +321,10 @@ final class CheckpointScheduler {
     // The readers before this one may have more memory, and so no reason to write the tables.
     long tableBytes =
         currentEvictor.get().isUrgent() ? 0 : currentState.get().replayer().getRowBytes();
+    boolean isLate = dueIntervals >= shares.getTableShare().countAwaitedReaders();
     long timeoutNanos =
         settings.takeoverDelayNanos()
-            + tableBytes * (dueIntervals < 1 ? TAKEOVER_NANOS_PER_BYTE : LATE_NANOS_PER_BYTE);
+            + tableBytes * (isLate ? LATE_NANOS_PER_BYTE : TAKEOVER_NANOS_PER_BYTE);
     if (shares.getTableShare().updateTurn(tablesDuePoint != null, timeoutNanos)
         && writers.stream().noneMatch(writer -> writer.getPlan().holdsTables())) {
       startTables(shares.getTableShare(), now);
@@ -424,10 +429,16 @@ final class CheckpointScheduler {
                     * createPlanner().getMaxSliceBytes());
   }
 
-  /** A rewrite takes ten times as long as a delta, so a reader starts one in each generation. */
+  /** A rewrite takes five times as long as a delta, so a reader limits those of a generation. */
   private void startNextSlice(Share share, LogPoint now) {
+    if (rewriteGeneration != sliceGeneration) {
+      rewriteGeneration = sliceGeneration;
+      rewrittenBytes = 0;
+    }
     boolean postponesRewrites =
-        share.hasActivePredecessor() || rewriteGeneration == sliceGeneration;
+        share.hasActivePredecessor()
+            || rewrittenBytes
+                > MAX_REWRITTEN_SHARE * currentState.get().estimateRecordBytes(buckets);
     List<Slice> slices = createPlanner().listSlices(share.buckets, postponesRewrites);
     (share.rank % 2 == 0 ? slices : slices.reversed())
         .stream()
@@ -438,7 +449,9 @@ final class CheckpointScheduler {
   }
 
   private void startSlice(Share share, Slice slice, LogPoint now) {
-    rewriteGeneration = slice.baseLayers().isEmpty() ? sliceGeneration : rewriteGeneration;
+    if (slice.baseLayers().isEmpty()) {
+      rewrittenBytes += currentState.get().estimateRecordBytes(slice.buckets());
+    }
     var plan =
         new FileManifest(
             createHeader(slice.buckets(), now),

@@ -25,7 +25,7 @@ final class CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
 
   /** A file that takes this long is logged. */
-  private static final long SLOW_FILE_MILLIS = 1000;
+  private static final long SLOW_FILE_MILLIS = 10_000;
 
   /**
    * The steps that may be in the store's queue, where reads wait behind them, while the writer is
