@@ -180,6 +180,25 @@ class QuotaTest {
   }
 
   @Test
+  void repeatsResponseOfBoundedDeletionBeyondRate() throws Exception {
+    secure.issueIdentity("cleaner", "read-write");
+    String request;
+    try (SealstoreClient client = secure.connectClient("cleaner")) {
+      client.commitConditionally(Map.of(), writes -> writes.put(Key.of("hold", "h"), VALUE));
+      request =
+          "{'table':'hold','partitionKey':'h','idempotencyKey':'release','throughPosition':%s}"
+              .formatted(client.getAsyncClient().fetchLatestPosition(DEFAULT).join().value());
+    }
+    String firstResponse = secure.postJson("cleaner", "/v1/delete-range", request);
+    assertThat(firstResponse).contains("\"deletedCount\":1");
+    secure.runCommand("access quota cleaner --rate=1").assertSuccess();
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(secure.postJson("cleaner", "/v1/delete-range", request)).isEqualTo(firstResponse);
+    }
+  }
+
+  @Test
   void limitsAndDropsTableThatHasFilledReadersWithoutTls(@TempDir Path fullDirectory)
       throws Exception {
     try (var cluster = new ProcessCluster(fullDirectory, LocalTopology.createDefault(0))) {

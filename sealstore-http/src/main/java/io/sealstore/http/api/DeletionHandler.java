@@ -19,6 +19,7 @@ import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.api.RepeatedDeletion.Page;
 import io.sealstore.http.server.HttpFailure;
+import io.sealstore.protocol.transaction.Priority;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -181,10 +182,13 @@ final class DeletionHandler {
   /** Refuses a {@code throughPosition} that is lost, or that this log has not reached. */
   private static CompletionStage<?> checkBound(AsyncSealstoreClient current, ScanRequest request) {
     Position through = createBound(request.throughPosition());
-    return through.value() == Long.MAX_VALUE
-        ? CompletableFuture.completedStage(through)
-        : current.fetchLatestPosition(
-            createOptions(request.options()).withMinimumPosition(through));
+    if (through.value() == Long.MAX_VALUE) {
+      return CompletableFuture.completedStage(through);
+    }
+    TransactionOptions options = createOptions(request.options()).withMinimumPosition(through);
+    // A copy of a keyed deletion is a lookup, which a rate quota admits only at high priority.
+    return current.fetchLatestPosition(
+        request.idempotencyKey() == null ? options : options.withPriority(Priority.HIGH));
   }
 
   /** The first copy may have committed among the lost commits. */
