@@ -59,6 +59,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 
 - [Reader state: an off-heap multi-version store](decisions/reader-state.md)
 - [A reader's threads](decisions/reader-threads.md)
+- [A reader's CPU time for each commit](decisions/reader-cpu.md)
 - [Which replica serves a read](decisions/reader-selection.md)
 - [A reader's start under peak load](decisions/reader-start.md)
 - [What a restarted reader loads first](decisions/restore-order.md)
