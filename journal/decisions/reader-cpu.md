@@ -36,7 +36,9 @@ The tree searches came from a profile at full size, where 24 generators insert a
 ## Deliveries
 
 The store's worker woke the loop after each batch of 64 keys, and the loop then wrote to each gateway. Results now wait for up to 1,024 records of short operations, about 0.4 ms, and never for a scan or a checkpoint's step.
-With two gateways on 4 CPUs, a reader's socket writes per 1,000 commits fell from 46 and 44 to 29 and 28, and its system time from 1.8 and 1.9 us to 1.5. Handing work to the worker only from 1,024 records on was slower.
+With two gateways on 4 CPUs, a reader's socket writes per 1,000 commits fell from 46 and 44 to 29 and 28, and its system time from 1.8 and 1.9 us to 1.5. Handing work to the worker only from 1,024 records on was slower, in one run.
+
+By itself on 14 quiet CPUs, with the command below and 15 s of warm-up, it took the readers' system time from 2.5, 2.3 and 2.4 us to 2.0, 2.0 and 2.2. The rates were 110,000 (with steal), 130,000 and 126,000 before, and 128,000, 133,000 and 129,000 after, which is within the noise.
 
 ## Whole clusters
 
