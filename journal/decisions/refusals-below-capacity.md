@@ -54,6 +54,7 @@ Four gateways and their generator shared four CPUs, with 40,000 visits a second 
 
 The worst second's p99 was 230 to 578 ms before, and 350 to 391 ms after, for the gateway. For the reader it was 358 to 537 and 303 to 350 ms.
 At full size, one run of 130 s had 255,891 commits/s, no refusal and a cold p99 of 301 ms. It included other changes, and its readers lost less CPU to their hosts than in the runs above.
+A later run with expiring holds, at 192,000 commits/s, refused nothing while a reader was away. That also needed [a fix here](../bugs/flow-control/reader-refusals-count-as-completions.md) or the reader's own, which were not measured apart.
 
 ## The cost at four times the capacity
 
@@ -66,7 +67,19 @@ At full size, one run of 130 s had 255,891 commits/s, no refusal and a cold p99 
 | Commit p99 in its first second | 367, 377, 500 ms | **408, 463, 647 ms** |
 | Commit p99 in the other seconds | 61-135 ms | 62-106 ms |
 
-The slower start is unexplained. The simulator, which has no compiler, has the same first second with both rules, and on a busy host a third of the gateways' CPU time in a first burst was compilation.
+A second series had the final rules, and `--scale 0.01 --duration 3`. With so few seats, both versions fell below the capacity.
+
+| | Before | After |
+|---|---|---|
+| Commits in the burst, of capacity | 135% (of a low 66,000/s), 63%, 76% | 59%, 58%, 62% |
+| Commits in the burst, thousands a second | 89, 60, 67 | 61, 57, 65 |
+| In its first second | 79, 84, 75 | **31, 59, 33** |
+| Commit p99 in its first second | 258, 272, 303 ms | **590, 502, 614 ms** |
+| Commit p99 from its third second | 62-148 ms | 68-168 ms |
+
+**So the first second of a real overload is worse:** 40 to 330 ms more latency in all six pairs, and fewer commits in five. The cause was not found. The simulator has the same first second with both rules.
+The guess was that the first congestion discards the compiled code of every reply. A variant that took that branch every 200 ms spent 1.05 and 1.2 s on compiling in a burst, against 1.0 and 1.3 s without it, on a busy host, and was dropped.
+The other candidate is that a dip at the start of the burst counts as a deficit, and so delays the limit.
 
 ## What failed, and what was not built
 
@@ -87,3 +100,4 @@ The slower start is unexplained. The simulator, which has no compiler, has the s
 For 50 s after a restart at full size, the sequencer refused up to 12,500 writes a second for reservations. The guess was a queue that sustains itself.
 In the simulator, with 1,000 visits per second and seat, and up to all clients delayed by seconds for 8 s, the queue of 2,400 was gone within 4 s of the delay's end, in four runs of four.
 So the storm most likely lasted as long as the clients were slow, which the migrations of cause 4 prolonged. [One queue that did sustain itself](../bugs/contention/stress-hot-key-queue-never-drains.md) needed functions that work before their first read.
+In a later restart at full size, up to 18,000 such refusals a second ended about 5 s after the clients' p99 had returned to its usual level.

@@ -12,3 +12,5 @@ The versions alternated, with three runs each. Cells are the p99 of the unrelate
 
 Only `old-scans` was worse. It then ran three times in a row on one cluster of each version, with four CPUs: 81, 19 and 22 ms in fc0512e1, and 67, 10 and 14 ms in bc89cad3.
 So no lasting regression was found. A first run, whose code is not compiled yet, is several times slower in both versions, which can explain the single figure. Why it is worse on two CPUs was not traced.
+
+`sealstore bench-contention slow-scan` shows the same: the unrelated p99 on a new cluster was 74 and 75 ms in fc0512e1, and 63 and 90 ms in d6b859b1. In the next run it was 20 and 45, against 25 and 20 ms.

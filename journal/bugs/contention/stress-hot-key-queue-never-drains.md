@@ -14,4 +14,4 @@ The cost is one more run of the function in a transaction that the queue refuses
 
 The proposed fix, a holder that reads at the [first change](../../decisions/first-change.md), was not built: it would help only functions that then write nothing.
 
-**Test.** `HotSeatRecoveryScenarioTest`, with 150 and 500 ms of work, for seats and for a key that every visit writes.
+**Test.** `HotSeatRecoveryScenarioTest`, with 150 and 500 ms of work, for seats and for a key that every visit writes. On real processes, the first case now has no failure and an empty queue, as has the one with a pause of all nodes.
