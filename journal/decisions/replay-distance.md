@@ -57,7 +57,8 @@ With tables of 5 s and slices of about 4 s, a round cannot fit an interval of 6 
 | Tables that hold only new generations | The same | The conflict table turns over in 0.6 GB of log, so nothing is saved. |
 | **Chosen:** copy and upload the slices beside the tables, and withhold their manifests | Twice the longer one | No format or message changes. |
 
-The catalog needs only that a slice's manifest follows that of its tables, and that it starts no earlier. `checkpoint_model.pml` never ordered the writers of tables and slices, so it covers this.
+The catalog needs only that a slice's manifest follows that of its tables, and that it starts no earlier. `checkpoint_model.pml` never ordered the writers of tables and slices, so it covers the restored state.
+The belief that it covers the whole change was wrong: it has no generations, full checkpoints or deletion of uploads. `checkpoint_generation_model.pml` was added afterwards, and passes with 1.9M states. Without either condition, a manifest names a file that storage nodes may have deleted.
 A reader starts 0.05 intervals after the tables became due, and discards its early slices if the tables that win start later or are full. It holds about three slices' size of files, so deltas as large as their slices gain little.
 With tables of 6.5 s and 1.2 s per upload in `SlowWriterScenarioTest`, the distance is 2.0 intervals.
 

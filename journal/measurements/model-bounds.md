@@ -119,6 +119,7 @@ Tables have two generations of one to three rows. There are two keys and one cou
 | `single_use_id_model.pml` | 9 | Different requests under one fixed id | 3 requests |
 | `transaction_read_model.pml` | 10 | Lagging readers, discarded versions, validation, stale and reused reads | 4 positions, 2 shards |
 | `checkpoint_model.pml` | 11 | Fuzzy checkpoints in slices, trim during a restore | 6 positions, 2 shards, 3 checkpoints |
+| `checkpoint_generation_model.pml` | 11, 17 | Early slices, takeovers, full tables, late manifests, deletion of uploads | 5 offsets, 1 slice, 2 writers each of tables and slice |
 | `checkpoint_layer_model.pml` | 11 | Deltas, tombstones, and late or repeated manifests | 3 positions, 3 files, 2 writers |
 | `eviction_model.pml` | 11 | Eviction and deferred writes against checkpoints | 4 positions, 3 generations, 2 writers |
 | `stripe_removal_model.pml` | 6, 17 | The removal and return of a stripe, with late layouts, lost disks and discarded nodes | 6 nodes, 3 epochs |

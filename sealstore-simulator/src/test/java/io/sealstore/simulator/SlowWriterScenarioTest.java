@@ -9,14 +9,18 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.protocol.message.FileMessage.StoreFile;
+import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Transmission;
 import io.sealstore.transaction.checkpoint.CheckpointEntries;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.checkpoint.FileManifest;
 import io.sealstore.transaction.format.EntryKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -58,12 +62,7 @@ class SlowWriterScenarioTest {
   @AfterEach
   void checkManifests() {
     Map<Long, FileManifest> tablesByGeneration = new HashMap<>();
-    for (long offset = 1; offset < cluster.getLogOracle().getEndOffset(); offset++) {
-      byte[] entry = cluster.getLogOracle().getDecision(offset).entry();
-      if (entry == null || EntryKind.of(entry) != EntryKind.FILE_MANIFEST) {
-        continue;
-      }
-      FileManifest manifest = CheckpointEntries.decodeManifest(entry);
+    for (FileManifest manifest : listManifests()) {
       if (manifest.header().buckets().equals(BucketRange.NONE)) {
         tablesByGeneration.putIfAbsent(manifest.generation(), manifest);
         continue;
@@ -122,16 +121,50 @@ class SlowWriterScenarioTest {
 
   @Test
   void discardsEarlySlicesThatPrecedeTablesOfOtherWriter() {
-    holdTablesOfFirstReader();
+    var _ = holdTables(/* readerIndex= */ 0);
 
     assertThat(commitRecords(3 * RECORD_COUNT, 1)).isBetween(1.0, MAX_INTERVALS);
     assertThat(getReader(1).getCounter("checkpoint_abandons")).isPositive();
   }
 
-  private void holdTablesOfFirstReader() {
-    cluster
+  /** Only the first reader gets the report, so the second starts deltas after the full tables. */
+  @Test
+  void discardsEarlySlicesOfFullTables() {
+    MessageRule firstTables = holdTables(/* readerIndex= */ 0);
+    var _ = holdTables(/* readerIndex= */ 1);
+    var pressure =
+        new DiskPressure(List.of(), /* acceptsDeletes= */ true, /* needsCheckpoint= */ true);
+    for (int index = 0; index < RECORD_COUNT && firstTables.getHeldMessages().isEmpty(); index++) {
+      cluster.getOperator().sendRequest(getReader(0).getId(), _ -> pressure);
+      var _ = commitRecords(1, 1);
+    }
+    var _ = commitRecords(2 * RECORD_COUNT, 1);
+    long abandonCount = getReader(1).getCounter("checkpoint_abandons");
+
+    firstTables.releaseMessages();
+    var _ = commitRecords(RECORD_COUNT, 1);
+
+    assertThat(listManifests()).anyMatch(FileManifest::isFull);
+    // Its own tables account for one.
+    assertThat(getReader(1).getCounter("checkpoint_abandons")).isGreaterThan(abandonCount + 1);
+  }
+
+  private MessageRule holdTables(int readerIndex) {
+    String readerId = getReader(readerIndex).getId();
+    return cluster
         .getNetwork()
-        .holdMessages(sent -> offersTables(sent) && sent.senderId().equals(getReader(0).getId()));
+        .holdMessages(sent -> offersTables(sent) && sent.senderId().equals(readerId));
+  }
+
+  private List<FileManifest> listManifests() {
+    List<FileManifest> manifests = new ArrayList<>();
+    for (long offset = 1; offset < cluster.getLogOracle().getEndOffset(); offset++) {
+      byte[] entry = cluster.getLogOracle().getDecision(offset).entry();
+      if (entry != null && EntryKind.of(entry) == EntryKind.FILE_MANIFEST) {
+        manifests.add(CheckpointEntries.decodeManifest(entry));
+      }
+    }
+    return manifests;
   }
 
   private static boolean offersTables(Transmission sent) {
