@@ -84,20 +84,25 @@ class RunningCallScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returnsCommitWhoseKeyHasExpiredOrWasDeletedDuringCall(boolean isDeleted) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void returnsCommitWhoseKeyHasExpiredOrWasDeletedDuringCall(boolean isDeleted, boolean hasFences) {
     String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     var slowStage = new CompletableFuture<Boolean>();
     var call = first.runTransaction(OPTIONS, tx -> slowStage.thenRun(() -> addSale(tx)));
     cluster.runFor(Duration.ofMillis(50));
-    var commit = cluster.waitForResult(sellInFunction(second, OPTIONS));
+    if (hasFences) {
+      refuseCall();
+    }
+    // Behind a fence, the commit is found only while the snapshot of the call's start is readable.
+    IdempotencyKey key = hasFences ? KEY.withLifetime(Duration.ofMillis(500)) : KEY;
+    var commit = cluster.waitForResult(sellInFunction(second, OPTIONS.withIdempotencyKey(key)));
     if (isDeleted) {
-      assertThat(
-              cluster.waitForResult(
-                  second.deleteIdempotencyKey(TransactionOptions.DEFAULT, KEY.name())))
-          .isTrue();
+      deleteKey();
     } else {
-      cluster.runFor(KEY.lifetime().plusSeconds(2));
+      cluster.runFor(key.lifetime().plusSeconds(2));
+    }
+    if (hasFences) {
+      refuseCall();
     }
 
     slowStage.complete(true);
@@ -113,12 +118,34 @@ class RunningCallScenarioTest {
     assertThat(countSales()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsEarlierCommitWhoseKeyWasDeletedDuringCall(boolean hasFence) {
+    var commit = cluster.waitForResult(sellInFunction(second, OPTIONS));
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    deleteKey();
+    if (hasFence) {
+      refuseCall();
+    }
+    String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+
+    var result =
+        cluster.waitForResult(commitAttempt(secondId, firstId, Precondition.ofAbsence(SEAT)));
+
+    assertThat(result.kind()).isEqualTo(Kind.DUPLICATE);
+    assertThat(result.position()).isEqualTo(commit.position());
+  }
+
   /** After 80 s, the readers have discarded the snapshot of the commit. */
-  @Test
-  void reportsCallAsForgottenOnceExpiredCommitIsUnknown() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsCallAsForgottenOnceExpiredCommitIsUnknown(boolean hasFence) {
     String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     assertThat(awaitKind(sellInFunction(second, OPTIONS))).isEqualTo(Kind.COMMITTED);
     cluster.runFor(Duration.ofSeconds(80));
+    if (hasFence) {
+      refuseCall();
+    }
     String secondId = cluster.waitForResult(first.createTransactionId(OPTIONS));
 
     var unknown =
@@ -169,6 +196,11 @@ class RunningCallScenarioTest {
 
     assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, unknown.getTransactionId())))
         .contains(commit.position());
+  }
+
+  private void deleteKey() {
+    var deletion = second.deleteIdempotencyKey(TransactionOptions.DEFAULT, KEY.name());
+    assertThat(cluster.waitForResult(deletion)).isTrue();
   }
 
   private void refuseCall() {

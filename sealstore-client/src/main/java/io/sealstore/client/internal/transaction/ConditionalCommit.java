@@ -333,7 +333,7 @@ final class ConditionalCommit implements Commit.Listener {
       if (record.isOmitted() || !record.isPresent()) {
         advanceStart(call);
       } else {
-        endCall(call, FenceCheck.createRefusal());
+        endCall(call, new KeyWrittenException(startPosition, record.version()));
       }
     } else if (isAfterStart || isFixedIdDecided) {
       cancelFixedId(call, record);

@@ -141,7 +141,7 @@ final class FenceCheck {
       } else {
         result.completeExceptionally(
             verdict == Verdict.CONFLICT
-                ? new KeyWrittenException(reply.outcome().position())
+                ? new KeyWrittenException(checkedPosition, reply.outcome().position())
                 : createHistoryFailure());
       }
     }

@@ -7,11 +7,15 @@ package io.sealstore.client.internal.transaction;
 final class KeyWrittenException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** A snapshot through which the key is unwritten since the call's start. */
+  final long startPosition;
+
   /** The position of the key's last write. */
   final long position;
 
-  KeyWrittenException(long position) {
+  KeyWrittenException(long startPosition, long position) {
     super("the idempotency key was written at position=" + position);
+    this.startPosition = startPosition;
     this.position = position;
   }
 }

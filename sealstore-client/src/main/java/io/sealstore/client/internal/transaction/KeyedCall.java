@@ -18,6 +18,7 @@ import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.IdempotencyRecord.RefusalCause;
 import io.sealstore.protocol.transaction.RequestKey;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.time.Duration;
 import java.util.Arrays;
@@ -197,13 +198,15 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   }
 
   private void readRecord(Consumer<ReadReply> onReply) {
-    readRecord(RecentPosition.NO_POSITION, onReply, result::completeExceptionally);
+    readRecord(/* pastSelector= */ null, onReply, result::completeExceptionally);
   }
 
   private void readRecord(
-      long snapshot, Consumer<ReadReply> onReply, Consumer<Throwable> onFailure) {
+      @Nullable SnapshotSelector pastSelector,
+      Consumer<ReadReply> onReply,
+      Consumer<Throwable> onFailure) {
     var unused =
-        new RecordLookup(session, options, deadlineNanos, recordKey, snapshot)
+        new RecordLookup(session, options, deadlineNanos, recordKey, pastSelector)
             .startRequest()
             .handle((reply, failure) -> {
               if (failure != null) {
@@ -273,10 +276,11 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   /** Ends the call with {@code failure}. A refusal of the request closes the key first. */
   void failCall(RuntimeException failure, WriteBuffer writes) {
     if (failure instanceof KeyWrittenException write) {
-      // An expired commit is the last write itself, and a deleted one directly precedes it.
       Runnable onFence = () -> failCall(FenceCheck.createRefusal(), writes);
-      long offset = Position.getOffset(write.position);
-      lookUpPastOutcome(offset, () -> lookUpPastOutcome(offset - 1, onFence));
+      long startOffset = Position.getOffset(write.startPosition);
+      examineWrite(
+          Position.getOffset(write.position),
+          () -> examineEarlierWrites(startOffset, write.position, onFence));
       return;
     }
     if (failure instanceof OutcomeUnknownException unknown && trackedCall != null) {
@@ -297,10 +301,40 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     }
   }
 
+  /** An expired commit is the write itself, and a deleted one directly precedes it. */
+  private void examineWrite(long offset, Runnable onFence) {
+    lookUpPastOutcome(offset, () -> lookUpPastOutcome(offset - 1, onFence));
+  }
+
+  /** Examines each write after the entry at {@code offset}, because a fence can follow a commit. */
+  private void examineEarlierWrites(long offset, long lastPosition, Runnable onFences) {
+    long lastOffset = Position.getOffset(lastPosition);
+    LongConsumer onNextOffset =
+        nextOffset -> {
+          Runnable onFence = () -> examineEarlierWrites(nextOffset, lastPosition, onFences);
+          if (nextOffset > lastOffset) {
+            closeKey(null, this::reportUnknownWrite, this::reportFailure);
+          } else if (nextOffset == lastOffset) {
+            onFences.run();
+          } else if (nextOffset == offset) {
+            onFence.run(); // The reader has not applied a later entry yet.
+          } else {
+            examineWrite(nextOffset, onFence);
+          }
+        };
+    readPastRecord(
+        RecordLookup.selectNextWrite(offset, lastPosition),
+        // The first reply is valid only if the snapshot at offset is still readable.
+        next ->
+            readPastRecord(
+                RecordLookup.selectEntry(offset),
+                reply -> onNextOffset.accept(Position.getOffset(next.snapshot()))));
+  }
+
   /** Ends the call with the outcome that the key had after the entry at {@code offset}. */
   private void lookUpPastOutcome(long offset, Runnable onUnused) {
-    readRecord(
-        Position.getSnapshotAt(offset),
+    readPastRecord(
+        RecordLookup.selectEntry(offset),
         reply -> {
           VersionedValue record = reply.values().get(0);
           if (IdempotencyRecord.isOutcome(record)) {
@@ -308,7 +342,14 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
           } else {
             onUnused.run();
           }
-        },
+        });
+  }
+
+  /** Ends the call as forgotten if the readers have discarded the selected snapshot. */
+  private void readPastRecord(SnapshotSelector selector, Consumer<ReadReply> onReply) {
+    readRecord(
+        selector,
+        onReply,
         failure -> {
           if (failure instanceof NotAppliedException refusal
               && refusal.getReason() == Reason.SNAPSHOT_TOO_OLD) {

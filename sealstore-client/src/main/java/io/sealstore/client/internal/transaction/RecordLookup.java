@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -8,30 +9,59 @@ import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the value and version of one record, outside of any transaction. */
 final class RecordLookup extends SingleRequest<ReadReply> {
+  /** With this passed time, a past snapshot returns a record that has expired since. */
+  private static final long PAST_MILLIS = 1;
+
   private final Key key;
 
-  /** The snapshot to read, or {@link RecentPosition#NO_POSITION} for one after a barrier. */
-  private final long snapshot;
+  /** Selects a past snapshot, or is null for one after a barrier. */
+  private final @Nullable SnapshotSelector pastSelector;
 
   RecordLookup(
-      Session session, TransactionOptions options, long deadlineNanos, Key key, long snapshot) {
+      Session session,
+      TransactionOptions options,
+      long deadlineNanos,
+      Key key,
+      @Nullable SnapshotSelector pastSelector) {
     super(session, options);
     setDeadlineNanos(deadlineNanos);
     this.key = key;
-    this.snapshot = snapshot;
+    this.pastSelector = pastSelector;
+  }
+
+  /** Selects the snapshot after the entry at {@code offset}. */
+  static SnapshotSelector selectEntry(long offset) {
+    return SnapshotSelector.ofExact(Position.getSnapshotAt(offset))
+        .withAttempt(PAST_MILLIS, Contention.NO_RESERVATION);
+  }
+
+  /**
+   * Prefers the snapshot of the key's first write after the entry at {@code offset}. A reader that
+   * has no such write yet, or has discarded that entry's snapshot, uses its newest one.
+   */
+  static SnapshotSelector selectNextWrite(long offset, long lastWritePosition) {
+    long snapshot = Position.getSnapshotAt(offset);
+    return new SnapshotSelector(
+        SnapshotSelector.Mode.AT_LEAST,
+        snapshot,
+        /* preferredPosition= */ lastWritePosition,
+        /* callerPosition= */ 0,
+        PAST_MILLIS,
+        Contention.NO_RESERVATION,
+        /* changedSince= */ snapshot,
+        /* coversAllRecords= */ false);
   }
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    // With passedMillis=1, a past snapshot returns a record that has expired since.
     var selector =
-        snapshot == RecentPosition.NO_POSITION
+        pastSelector == null
             ? new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0)
-            : SnapshotSelector.ofExact(snapshot)
-                .withAttempt(/* newPassedMillis= */ 1, Contention.NO_RESERVATION);
+            : pastSelector;
     return new ReadRequest(requestId, priority, selector, List.of(key));
   }
 
