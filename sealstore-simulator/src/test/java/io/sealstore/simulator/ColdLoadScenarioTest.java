@@ -61,7 +61,7 @@ class ColdLoadScenarioTest {
     cluster.runFor(Duration.ofMillis(50));
 
     commitWrites(writes -> writes.delete(holds.getFirst()));
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofMillis(300));
 
     assertThat(reader.getCounter("reader_file_lookups")).isEqualTo(PARTITION_COUNT);
     assertThat(reader.getMetric("reader_records")).isEqualTo(PARTITION_COUNT - 1);

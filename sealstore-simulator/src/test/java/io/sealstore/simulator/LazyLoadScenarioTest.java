@@ -14,6 +14,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.protocol.message.LogMessage;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -221,10 +222,13 @@ class LazyLoadScenarioTest {
     runCheckpoint();
     long expiryMillis = reader.getHealth().reader().logTimeMillis() + 1000;
     restartReadersWithSlowScan();
+    var heldData = cluster.holdMessages(FileData.class);
 
     cluster.runFor(Duration.ofSeconds(2));
 
+    assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
     assertThat(reader.getHealth().reader().logTimeMillis()).isGreaterThan(expiryMillis);
+    heldData.releaseMessages();
     assertThat(readValue(lastLoaded)).isEmpty();
   }
 

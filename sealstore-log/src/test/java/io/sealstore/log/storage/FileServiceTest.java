@@ -21,6 +21,8 @@ import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.Message;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -65,6 +67,20 @@ class FileServiceTest {
     }
     assertThat(readRange(restarted, CONTENTS.length - 1, 2)).isEmpty();
     assertThat(readRange(restarted, -1, 2)).isEmpty();
+  }
+
+  @Test
+  void confirmsOnlyDurableBytes() throws IOException {
+    assertThat(uploadFile(first, CONTENTS)).isTrue();
+    var before = ByteBuffer.allocate((int) first.disk.openFile(FILE_NAME).getSize());
+    first.disk.openFile(FILE_NAME).read(before, 0);
+
+    first.disk.losePower(fixture.random);
+
+    var after = ByteBuffer.allocate(before.capacity());
+    first.disk.openFile(FILE_NAME).read(after, 0);
+    assertThat(before.capacity()).isGreaterThan(CONTENTS.length);
+    assertThat(after.array()).isEqualTo(before.array());
   }
 
   @Test

@@ -252,10 +252,11 @@ class CheckpointTest {
     assertThat(getMetric(SECOND_REPLICA, "reader_loading")).isOne();
 
     appendUntilTrimmed();
+    cluster.network.runFor(2 * SETTINGS.checkpoints().minTrimDelayNanos());
     cluster.network.setIsolated(SECOND_REPLICA, false);
 
     cluster.assertReadersEqualReference();
-    assertThat(getMetric(SECOND_REPLICA, "restore_starts_total")).isGreaterThan(1);
+    assertThat(getMetric(SECOND_REPLICA, "restore_starts_total")).isEqualTo(2);
   }
 
   @Test

@@ -144,6 +144,23 @@ class EvictionModelTest {
     assertThat(partitions.getPartitionCount()).isZero();
   }
 
+  /** A load would return the deleted record, which the files still have. */
+  @Test
+  void keepsPartitionWhoseTombstoneIsFreed() {
+    Key deletedKey = PARTITIONS.getFirst().withSortKey(new byte[1]);
+    applyWrite(Position.pack(++offset, 0), deletedKey, /* valueSize= */ 1, Mutation.NO_EXPIRY);
+    putAndCopyAllPartitions();
+    applyWrite(Position.pack(++offset, 0), deletedKey, MutationSink.DELETE, Mutation.NO_EXPIRY);
+    store.discardSnapshotsBelow(Position.getSnapshotAt(offset));
+    while (store.reclaimMemory()) {}
+    assertThat(store.getIndex().findRecord(new KeySlice().wrapKey(deletedKey))).isZero();
+
+    evictPartitions(/* mayRaiseHorizon= */ true);
+
+    assertThat(partitions.isResident(deletedKey.getPartitionHash())).isTrue();
+    assertThat(partitions.getPartitionCount()).isEqualTo(PARTITIONS.size() - 1);
+  }
+
   @Test
   void rejectsFullCopyThatLacksEvictedRecords() {
     putAndCopyAllPartitions();
