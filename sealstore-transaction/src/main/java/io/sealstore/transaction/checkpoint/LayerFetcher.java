@@ -239,7 +239,10 @@ final class LayerFetcher {
 
   private void handleIndex(CheckpointFile file, byte[] frame) {
     List<Fetch> waiters = Objects.requireNonNull(waitersByIndexFile.remove(file));
-    if (frame.length == 0) {
+    if (frame.length == 0 && waiters.getFirst().isEnded) {
+      // The read may have failed before the later fetches began, so they get their own.
+      waiters.stream().filter(waiter -> !waiter.isEnded).forEach(waiter -> readIndex(file, waiter));
+    } else if (frame.length == 0) {
       waiters.forEach(waiter -> waiter.reportMissingFile(file.getIndexRange()));
     } else {
       BlockIndex decoded = BlockIndex.decodeIndex(file, frame);
