@@ -8,6 +8,7 @@ after `scripts/touch-memory`, so sections do not compare. The builds alternated,
 | 14 CPUs: 2 times 246be2e, within the objective | 1.13 times, and within the objective in one run of three | **Missed** |
 | Expiring holds and idempotent payments: at most 22% slower than plain | 37%, against 48% for 2b3a38ff with the same command | **Missed** |
 | No call is slower than in 2b3a38ff | None is slower beyond the noise | Met |
+| At four times the capacity, commits continue at the capacity, with the latency of 2b3a38ff | 124 and 130%, with the same p99; but the capacity was 13% lower | Met, in two runs |
 
 ## 14 CPUs
 
@@ -76,3 +77,23 @@ for the host's. That favours 0.5.0, which ran second, and hides a change of less
 | `commit` | 18.9, 25.1, 31.7 | 20.6, 24.3, 26.8 | 0.97 |
 | `booking` | 31.9, 40.1, 49.8 | 33.8, 37.1, 38.0 | 0.93 |
 | `hold` | 21.8, 26.9, 27.0 | 22.4, 28.4, 36.2 | 1.05 |
+
+## Four times the capacity
+
+```sh
+scripts/benchmark load overload --server-cpus 4 --cpu-count 14
+```
+
+2b3a38ff alternated with 6850d91a (0.5.0), only twice. Every audit passed, without a timeout or an unknown outcome. The burst lasts 10 s, and the run ends 5 s later.
+A p99 is that of the burst's first second, and then the range of the other nine.
+
+| Build | Capacity, commits/s | Its cold p99, ms | Commits/s in the burst | Share of the capacity | Commit p99, ms | Refusal p99, ms | Objective met again after |
+|---|--:|--:|--:|--:|---|---|---|
+| 2b3a38ff | 107,730 | 27.0 | 107,000 | 99% | 397; 68 to 201 | 303; 13 to 45 | Not within 5 s |
+| 6850d91a | 95,182 | 31.5 | 123,000 | 130% | 473; 63 to 83 | 315; 13 to 14 | 1 s |
+| 2b3a38ff | 110,111 | 26.8 | 101,000 | 91% | 352; 66 to 195 | 221; 13 to 44 | Not within 5 s |
+| 6850d91a | 93,943 | 30.6 | 117,000 | 124% | 285; 63 to 80 | 164; 12 to 15 | 1 s |
+
+- **The measured capacity of 0.5.0 is 13% lower, which may be a regression.** It is a closed loop of 6 s, after 20 s of load on new nodes. The cause was not traced.
+  Candidates are the [compiler's options](../decisions/compiler-time.md), and the more frequent checkpoints, of which such a short window may hold one or none.
+- The offered rates follow each run's capacity, so 0.5.0 had a lighter load in the burst and after it. That flatters its share and its recovery.
