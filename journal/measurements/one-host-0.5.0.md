@@ -97,3 +97,15 @@ A p99 is that of the burst's first second, and then the range of the other nine.
 - **The measured capacity of 0.5.0 is 13% lower, which may be a regression.** It is a closed loop of 6 s, after 20 s of load on new nodes. The cause was not traced.
   Candidates are the [compiler's options](../decisions/compiler-time.md), and the more frequent checkpoints, of which such a short window may hold one or none.
 - The offered rates follow each run's capacity, so 0.5.0 had a lighter load in the burst and after it. That flatters its share and its recovery.
+- A comparison of 0.5.0 with and without `InlineSmallCode=1000` was inconclusive, because three of its six runs exceeded their time limit. The capacity was 78,362 and 92,795 with the option, and 100,043 without it. Repeat it before trusting the option.
+
+## Histories
+
+Two independent testers (models) checked recorded histories of builds from d036a02b to b96dcbb2 on real processes.
+
+| Part | Calls | Faults | Result |
+|---|--:|---|---|
+| Restarts and checkpoints: three replicas, two shards, eviction, and the upgrade from 2b3a38ff with a rollback | 0.8M | 160 kills, pauses and forced checkpoints | No wrong answer; [one early "forgotten"](../bugs/requests/forgotten-within-lifetime.md), and the known `eviction-shortens-snapshots` |
+| Gateways and clients, also mixed with 2b3a38ff | 2.9M | 152 slowdowns, kills, pauses, cuts and resets | No violation |
+
+Neither covered small disks, several stripes, or reads at other gateways during a standby's failover.
