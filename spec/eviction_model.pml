@@ -37,6 +37,7 @@ Writer writers[WRITER_COUNT];
 bool isEvicted;
 byte firstDeferredPosition = NO_POSITION;
 byte baseValue; /* in the files from which the partition is loaded */
+byte baseStartPosition;
 byte evictedValue; /* only for the check */
 hidden byte loopIndex, isSomeVersion;
 
@@ -57,7 +58,8 @@ inline evict_partition(unused) {
 #endif
   isEvicted = true;
   evictedValue = values[position];
-  baseValue = catalog.value
+  baseValue = catalog.value;
+  baseStartPosition = catalog.startPosition
 }
 
 /* The deferred writes follow. Snapshots before them, and the digests, need the evicted value. */
@@ -67,6 +69,27 @@ inline load_partition(unused) {
   isEvicted = false;
   firstDeferredPosition = NO_POSITION;
   baseValue = 0;
+  baseStartPosition = 0;
+  evictedValue = 0
+}
+
+/*
+ * The base is lost, so the newest files supply the record unless its version follows the base's
+ * start. Only a deferred write that they may include can have replaced it, which ends the snapshots.
+ */
+inline load_from_newest_files(unused) {
+  isEvicted ->
+#ifdef MUTANT_RULE_11_LOAD_DEFERRED_WRITE_FROM_FILES
+  baseValue = catalog.value;
+#else
+  baseValue = (catalog.value <= baseStartPosition -> catalog.value : ABSENT);
+#endif
+  CHECK(promise3_consistent_prefix,
+        baseValue == evictedValue || (baseValue == ABSENT && firstDeferredPosition <= manifestPosition));
+  isEvicted = false;
+  firstDeferredPosition = NO_POSITION;
+  baseValue = 0;
+  baseStartPosition = 0;
   evictedValue = 0
 }
 
@@ -102,6 +125,8 @@ inline release_manifest(writer) {
     isSomeVersion = isSomeVersion || values[loopIndex] == catalog.value
   }
   CHECK(promise1_durability, isSomeVersion);
+  baseStartPosition =
+    (isEvicted && firstDeferredPosition > manifestPosition -> catalog.startPosition : baseStartPosition);
 #ifdef MUTANT_RULE_11_BASE_INCLUDES_DEFERRED_WRITE
   baseValue = (isEvicted && firstDeferredPosition > catalog.startPosition -> catalog.value : baseValue)
 #else
@@ -123,6 +148,7 @@ end:
   ANY(2, write_key)
   ANY(1, evict_partition)
   ANY(1, load_partition)
+  ANY(1, load_from_newest_files)
   ANY(WRITER_COUNT, start_copy)
   ANY(WRITER_COUNT, copy_key)
   ANY(WRITER_COUNT, release_manifest)

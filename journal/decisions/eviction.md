@@ -24,7 +24,7 @@ The price is that a cold write needs a lookup too, and that a partition above 16
 - **Totals stay logical.** Eviction moves a record's hash into a per-bucket sum. A delta's cursor counts that sum as visited, and a full copy's does not, so a full file that lacks an evicted record fails its digest.
 - **A full file loads its slice,** at the checkpoint's pace, and then copies it as before. A merge of old layers with memory would have been a second writer with checks of its own. A slice is therefore at most an eighth of the limit.
 - **A late write corrects the digests** from its offset on. An audit waits up to 100 ms for that, and then compares only verdicts, as if the other replica were down.
-- **A bucket keeps its older files** while a deferred write precedes the newer manifest. If those are deleted first, the reader restores again. Adopting the newer files would need the old values to correct the totals.
+- **A bucket keeps its older files** while a deferred write precedes the newer manifest. If those are deleted first, it [takes the newer ones](../bugs/readers/core-checkpoint-reloads-all-readers.md). At first it restored again, on the wrong guess that the totals need each old value.
 - **Expiry** needs the earliest time of each evicted partition. A minimum per bucket was rejected: with steady expiries, every bucket would always be due.
 - **A table scan** loads buckets just ahead of itself. They are evicted first, or one scan would turn the CLOCK hand fast enough to displace the working set.
 

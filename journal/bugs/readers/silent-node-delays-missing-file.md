@@ -11,6 +11,6 @@ A delay, without a loss. **Found by** simulator seed 11612 on `b200a79f`.
 3. `RangeReader` repeats a failed read ten times, which is meant to take 1 s. Here it takes about 110 s, until the load fails and can use the new files.
 4. The reader's next checkpoint waits for that load. With a full replica, a late checkpoint makes the gateways refuse commits.
 
-**Fix.** `RangeReader` bounds its retries by the elapsed time, so the load fails after one wait of 10 s. That wait remains, and so does the reload of a reader whose base is deleted (`core-checkpoint-reloads-all-readers`).
+**Fix.** `RangeReader` bounds its retries by the elapsed time, so the load fails after one wait of 10 s. [core-checkpoint-with-paused-replica-stops-shard](core-checkpoint-with-paused-replica-stops-shard.md) has since removed that wait for a replaced file.
 
 **Test.** `ColdLoadScenarioTest.noticesDeletedFileAfterOneTimeoutOfSilentNode`.

@@ -3,20 +3,29 @@ package io.sealstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.AdminMessage.TableSizesReply;
+import io.sealstore.protocol.message.AdminMessage.TableSizesRequest;
 import io.sealstore.protocol.message.FileMessage.ReadFile;
+import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -65,14 +74,71 @@ class ColdWriteScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-checkpoint-reloads-all-readers",
-      withExceptions = AssertionError.class)
   void keepsStateAfterCheckpointWithDeferredWrite() {
     runCheckpointDuringWrite(/* partition= */ 0);
     cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(readers.getFirst().getCounter("restore_restarts")).isZero();
+  }
+
+  /** The newer files lack the replaced records, which the digests and table sizes still count. */
+  @Test
+  void replacesRecordsThatOnlyDeletedFilesHad() {
+    SimulatedNode reader = readers.getFirst();
+    runCheckpointDuringWrites(() -> {
+      commitWrites(writes -> writes.put(createKey(0, "large"), new byte[2]));
+      commitWrites(writes -> writes.delete(createKey(1, "large")));
+      commitWrites(writes -> writes.put(createKey(2, "small"), new byte[3]));
+    });
+    long offset = cluster.getLogOracle().getEndOffset() - 1;
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(fetchDigests(reader, offset)).isEqualTo(fetchDigests(readers.getLast(), offset));
+    assertThat(fetchTableSizes(reader)).isEqualTo(fetchTableSizes(readers.getLast()));
+    readers.getLast().kill();
+    runCheckpoint(reader);
+    readers.getLast().start();
+    new ConvergenceCheck(cluster).waitUntilConverged();
+    assertThat(reader.getCounter("restore_restarts")).isZero();
+    assertThat(readers).allMatch(node -> node.getCounter("reader_divergences") == 0);
+    assertThat(readValue(createKey(0, "large"))).hasValue(new byte[2]);
+    assertThat(readValue(createKey(1, "large"))).isEmpty();
+    assertThat(readValue(createKey(2, "large")).orElseThrow()).hasSize(VALUE_BYTES);
+  }
+
+  @Test
+  void endsSnapshotsWhoseRecordOnlyDeletedFilesHad() {
+    Key key = createKey(0, "large");
+    var checkpointEnd = new CompletableFuture<Boolean>();
+    var read =
+        client.runReadOnly(
+            OPTIONS,
+            view ->
+                view.get(createKey(PARTITION_COUNT, "large"))
+                    .thenCompose(_ -> checkpointEnd)
+                    .thenCompose(_ -> view.get(key)));
+    cluster.runFor(Duration.ofMillis(100));
+    runCheckpointDuringWrites(() -> commitWrites(writes -> writes.put(key, new byte[2])));
+    readers.getLast().kill();
+    checkpointEnd.complete(true);
+
+    assertThat(cluster.waitForResult(read).value()).hasValue(new byte[2]);
+  }
+
+  @Test
+  void omitsDigestsWhoseRecordOnlyDeletedFilesHad() {
+    List<Position> positions = new ArrayList<>();
+    runCheckpointDuringWrites(() -> {
+      positions.add(commitWrites(writes -> writes.put(createKey(0, "large"), new byte[2])));
+      positions.add(commitWrites(writes -> writes.put(createKey(0, "small"), new byte[1])));
+    });
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(fetchDigests(readers.getFirst(), positions.getFirst().getOffset()).buckets())
+        .isEqualTo(BucketRange.NONE);
+    long lastOffset = positions.getLast().getOffset();
+    assertThat(fetchDigests(readers.getFirst(), lastOffset))
+        .isEqualTo(fetchDigests(readers.getLast(), lastOffset));
   }
 
   @Test
@@ -93,31 +159,59 @@ class ColdWriteScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-checkpoint-with-paused-replica-stops-shard",
-      withExceptions = AssertionError.class)
   void readsAfterCheckpointWithPausedReplica() {
     assertThat(measureReadAfterCheckpoint(SimulatedNode::pause)).isLessThan(Duration.ofSeconds(4));
   }
 
-  /** The first reader cannot load {@code partition} until the other has replaced all files. */
   private void runCheckpointDuringWrite(int partition) {
+    runCheckpointDuringWrites(
+        () -> commitWrites(writes -> writes.put(createKey(partition, "small"), new byte[1])));
+  }
+
+  /** The first reader cannot load any partition until the other has replaced all files. */
+  private void runCheckpointDuringWrites(Runnable writer) {
     String readerId = readers.getFirst().getId();
-    SimulatedNode replica = cluster.getNodes(Role.STORAGE).getLast();
     MessageRule heldReads =
         cluster
             .getNetwork()
             .holdMessages(
                 sent -> sent.message() instanceof ReadFile && sent.senderId().equals(readerId));
-    cluster.waitForResult(
-        client.commitConditionally(
-            OPTIONS, List.of(), writes -> writes.put(createKey(partition, "small"), new byte[1])));
+    writer.run();
+    runCheckpoint(readers.getLast());
+    heldReads.releaseMessages();
+  }
+
+  private void runCheckpoint(SimulatedNode reader) {
+    SimulatedNode replica = cluster.getNodes(Role.STORAGE).getLast();
     long offset = cluster.getLogOracle().getEndOffset();
-    cluster.getOperator().sendRequest(readers.getLast().getId(), CheckpointRequest::new);
+    cluster.getOperator().sendRequest(reader.getId(), CheckpointRequest::new);
     cluster.pollUntil(
         "the log is trimmed", () -> replica.getMetric("storage_trim_offset") > offset);
     cluster.runFor(Duration.ofMillis(200));
-    heldReads.releaseMessages();
+  }
+
+  private Position commitWrites(Consumer<WriteOperations> writer) {
+    return cluster.waitForResult(client.commitConditionally(OPTIONS, List.of(), writer)).position();
+  }
+
+  private Optional<byte[]> readValue(Key key) {
+    return cluster.waitForResult(client.runReadOnly(OPTIONS, view -> view.get(key))).value();
+  }
+
+  private StateDigests fetchDigests(SimulatedNode reader, long offset) {
+    return cluster
+        .getOperator()
+        .fetchReply(reader.getId(), id -> new DigestRequest(id, offset), DigestReply.class)
+        .orElseThrow()
+        .digests();
+  }
+
+  private List<TableSize> fetchTableSizes(SimulatedNode reader) {
+    return cluster
+        .getOperator()
+        .fetchReply(reader.getId(), TableSizesRequest::new, TableSizesReply.class)
+        .orElseThrow()
+        .tables();
   }
 
   /** Only the reader with the deferred write remains, as if both had one. */

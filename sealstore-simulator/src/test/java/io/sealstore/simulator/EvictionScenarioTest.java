@@ -210,16 +210,6 @@ class EvictionScenarioTest {
   }
 
   @Test
-  void reloadsIfFilesOfDeferredWriteAreDeleted() {
-    MessageRule heldReads = holdFileReads(reader);
-    putValues(List.of(createKey(0, 0)));
-    runFullCheckpoint(readers.getLast());
-    heldReads.releaseMessages();
-
-    cluster.pollUntil("the reader reloads", () -> reader.getCounter("restore_restarts") == 1);
-  }
-
-  @Test
   void purgesEvictedRecordWhenItExpires() {
     Key hold = createKey(0, ROW_COUNT);
     write(writes -> writes.put(hold, new byte[1], Duration.ofSeconds(15)));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -36,12 +37,18 @@ public final class FileReader {
 
   private static final class Read {
     final ReadFile range;
+    final BooleanSupplier isDispensable;
     final Consumer<byte[]> onBytes;
     final Queue<String> remainingNodeIds;
     int pendingRequestCount;
 
-    Read(ReadFile range, Consumer<byte[]> onBytes, List<String> nodeIds) {
+    Read(
+        ReadFile range,
+        BooleanSupplier isDispensable,
+        Consumer<byte[]> onBytes,
+        List<String> nodeIds) {
       this.range = range;
+      this.isDispensable = isDispensable;
       this.onBytes = onBytes;
       this.remainingNodeIds = new ArrayDeque<>(nodeIds);
     }
@@ -77,6 +84,16 @@ public final class FileReader {
    * @param sizeBytes at most {@link FileMessage#MAX_READ_BYTES}
    */
   public void readRange(StoredFile file, long position, int sizeBytes, Consumer<byte[]> onBytes) {
+    readRange(file, position, sizeBytes, /* isDispensable= */ () -> false, onBytes);
+  }
+
+  /** While {@code isDispensable} is true, the read does not wait for a silent node. */
+  public void readRange(
+      StoredFile file,
+      long position,
+      int sizeBytes,
+      BooleanSupplier isDispensable,
+      Consumer<byte[]> onBytes) {
     if (!FileMessage.isValidRange(file, position, sizeBytes)) {
       throw new IllegalArgumentException(
           "position=%s and sizeBytes=%s are no readable range of file=%s"
@@ -86,7 +103,8 @@ public final class FileReader {
     if (nodeIds.isEmpty()) {
       environment.schedule(0, () -> onBytes.accept(new byte[0]));
     } else {
-      askNextNode(new Read(new ReadFile(0, file, position, sizeBytes), onBytes, nodeIds));
+      askNextNode(
+          new Read(new ReadFile(0, file, position, sizeBytes), isDispensable, onBytes, nodeIds));
     }
   }
 
@@ -150,7 +168,9 @@ public final class FileReader {
 
   private void checkTimeouts() {
     long nowNanos = environment.getNanoTime();
-    failRequests(request -> nowNanos - request.sendNanos() >= REPLY_TIMEOUT_NANOS);
+    failRequests(request ->
+        nowNanos - request.sendNanos() >= REPLY_TIMEOUT_NANOS
+            || (request.isHedged() && request.read().isDispensable.getAsBoolean()));
     for (long requestId : List.copyOf(requests.keySet())) {
       Request request = requests.get(requestId);
       if (request != null

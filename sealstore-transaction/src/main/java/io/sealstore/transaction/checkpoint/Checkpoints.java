@@ -10,6 +10,7 @@ import io.sealstore.log.client.FileReader;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.TrimHold;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
@@ -115,6 +116,7 @@ public final class Checkpoints implements PartitionSource {
             environment,
             new FileReader(context),
             missingFiles,
+            this::isDispensable,
             settings.stepBytes(),
             /* lookupWorker= */ environment.createWorker("loader"),
             /* scanWorker= */ compressor);
@@ -302,6 +304,11 @@ public final class Checkpoints implements PartitionSource {
     }
   }
 
+  /** A restore starts again without one of its files, while other loads use the newest ones. */
+  private boolean isDispensable(StoredFile file) {
+    return isReplaying && fileLoader == null && !catalog.getLiveFiles().files().contains(file);
+  }
+
   /** Keeps the block indexes that a restore or a lookup of an evicted partition may need. */
   private void dropIndexes() {
     if (fileLoader == null) {
@@ -415,7 +422,9 @@ public final class Checkpoints implements PartitionSource {
 
     @Override
     public void handleLostBase() {
-      abortRestore(releases.getTrimOffset());
+      if (fileLoader != null) {
+        abortRestore(releases.getTrimOffset());
+      }
     }
   }
 }

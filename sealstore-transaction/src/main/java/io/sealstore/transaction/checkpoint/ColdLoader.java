@@ -5,7 +5,6 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.LayerFetcher.Fetch;
-import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.file.HashRange;
 import io.sealstore.transaction.file.RecordBuffer;
 import io.sealstore.transaction.store.ColdPartitions;
@@ -14,18 +13,12 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads evicted partitions: for reads, for their deferred writes, before their records expire, and
- * for a full copy of their slice (rule 11).
- *
- * <p>A bucket's evicted records come from its <i>base</i>, the checkpoint that the catalog had at
- * their eviction. A newer one has the same records for them, unless it includes a write that is
- * still deferred here. Then the base stays, and those writes are loaded before its files are gone.
+ * for a full copy of their slice (rule 11). {@link BucketBases} selects the files.
  */
 final class ColdLoader {
   /** The lookups of reads. Their queue outlasts the reads that time out. */
@@ -56,7 +49,7 @@ final class ColdLoader {
 
     void handleScanEnd(BucketRange buckets);
 
-    /** The base of a deferred write has been deleted, so the state must be replaced. */
+    /** The base of a deferred write has been deleted. Only a running restore depends on it. */
     void handleLostBase();
   }
 
@@ -68,8 +61,10 @@ final class ColdLoader {
   private final Listener listener;
   private final Metrics.Counter lookupCounter;
   private final Metrics.Counter scanCounter;
+  private final BucketBases bases;
 
-  private final @Nullable Checkpoint[] bases = new Checkpoint[BucketRange.BUCKET_COUNT];
+  /** The buckets with a lost base that reads wait for. */
+  private final BitSet awaitedBuckets = new BitSet();
 
   /** Per bucket, the position through which deferred writes are loaded whatever the memory. */
   private final long[] requiredPositions = new long[BucketRange.BUCKET_COUNT];
@@ -85,6 +80,7 @@ final class ColdLoader {
 
   private int nextDeferredBucket;
   private int nextDueBucket;
+  private boolean isStopped;
 
   ColdLoader(
       Metrics metrics,
@@ -98,6 +94,7 @@ final class ColdLoader {
     this.fetcher = fetcher;
     this.state = state;
     this.partitions = state.coldPartitions();
+    this.bases = new BucketBases(catalog, partitions);
     this.listener = listener;
     this.lookupCounter = FileLoader.getLookupCounter(metrics);
     this.scanCounter = getScanCounter(metrics);
@@ -136,7 +133,7 @@ final class ColdLoader {
         && sizeBytes < (long) STEPS_PER_SCAN * settings.stepBytes()
         && !scannedBuckets.get(to)
         && (mayLoadWrites || partitions.getFirstDeferredPosition(to) == ColdPartitions.NO_POSITION)
-        && (partitions.isBucketResident(to) || getBase(to).offset() == getBase(from).offset())) {
+        && (partitions.isBucketResident(to) || bases.haveSameSource(from, to))) {
       sizeBytes += estimateBucketBytes(to++);
     }
     if (to > from) {
@@ -156,7 +153,7 @@ final class ColdLoader {
   void handleManifest(BucketRange buckets, long offset) {
     requireWrites(buckets, Position.getSnapshotAt(offset));
     for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
-      updateBase(bucket);
+      bases.updateBase(bucket);
     }
   }
 
@@ -165,14 +162,14 @@ final class ColdLoader {
     if (fetchCounts[bucket] > 0) {
       return false; // The fetch may be older than the partition's next eviction.
     }
-    if (partitions.isBucketResident(bucket)) {
-      bases[bucket] = catalog.getCheckpoint(bucket);
-    }
-    return getBase(bucket).offset() == catalog.getCheckpoint(bucket).offset();
+    return bases.getBase(bucket).offset() == catalog.getCheckpoint(bucket).offset();
   }
 
   /** Starts to load the partitions that have deferred writes, with the buckets taking turns. */
   void loadDeferredWrites() {
+    if (!awaitedBuckets.isEmpty()) {
+      loadAwaitedBuckets();
+    }
     int startBucket = nextDeferredBucket;
     if (loadDeferredWrites(startBucket, BucketRange.BUCKET_COUNT)) {
       var _ = loadDeferredWrites(0, startBucket);
@@ -214,8 +211,16 @@ final class ColdLoader {
 
   /** No call of the listener, and no use of the store, follows. */
   void stopLoading() {
+    isStopped = true;
     List.copyOf(lookupsByHash.values()).forEach(Fetch::cancel);
     scansByBuckets.values().forEach(Fetch::cancel);
+  }
+
+  private void loadAwaitedBuckets() {
+    for (int bucket : awaitedBuckets.stream().toArray()) {
+      var _ = requestBuckets(new BucketRange(bucket, bucket + 1), /* isRequired= */ true);
+      awaitedBuckets.set(bucket, needsScan(bucket));
+    }
   }
 
   /** Returns whether further lookups can start. */
@@ -264,25 +269,16 @@ final class ColdLoader {
     return 1 + estimateBucketBytes(bucket) / partitions.getPartitionCount(bucket);
   }
 
-  private Checkpoint getBase(int bucket) {
-    updateBase(bucket);
-    return Objects.requireNonNull(bases[bucket]);
-  }
-
-  private void updateBase(int bucket) {
-    Checkpoint newest = catalog.getCheckpoint(bucket);
-    if (partitions.getFirstDeferredPosition(bucket) > Position.getSnapshotAt(newest.offset())) {
-      bases[bucket] = newest;
-    }
-  }
-
   private void startLookup(long hash, boolean isBackground) {
     if (lookupsByHash.containsKey(hash)) {
       return;
     }
     int bucket = BucketRange.getBucket(hash);
-    var buckets = new BucketRange(bucket, bucket + 1);
-    List<CheckpointFile> layers = getBase(bucket).manifest().files();
+    if (bases.isLost(bucket) && hasDeferredWrite(hash)) {
+      awaitedBuckets.set(bucket); // Only the whole bucket shows which records the writes replaced.
+      return;
+    }
+    Checkpoint source = bases.getSource(bucket);
     lookupCounter.increment();
     fetchCounts[bucket]++;
     long sizeBytes = isBackground ? estimatePartitionBytes(bucket) : 0;
@@ -300,7 +296,7 @@ final class ColdLoader {
     lookupsByHash.put(
         hash,
         fetcher.fetchPartition(
-            layers,
+            source.manifest().files(),
             hash,
             /* isQueued= */ !isBackground,
             load::loadRecord,
@@ -310,7 +306,11 @@ final class ColdLoader {
             },
             /* onMissing= */ () -> {
               endLookup.run();
-              checkBases(buckets);
+              if (handleMissingFile(new BucketRange(bucket, bucket + 1), source)
+                  && !isBackground
+                  && !partitions.isResident(hash)) {
+                requestPartition(hash);
+              }
             }));
   }
 
@@ -327,38 +327,73 @@ final class ColdLoader {
           streamBuckets(buckets).forEach(bucket -> fetchCounts[bucket]--);
           listener.handleScanEnd(buckets);
         };
+    Checkpoint source = bases.getSource(buckets.from());
+    boolean isBaseLost = bases.isLost(buckets.from());
+    // Every evicted record precedes the start of its base, and every deferred write follows it.
+    long maxVersion =
+        isBaseLost
+            ? Position.getSnapshotAt(bases.getBase(buckets.from()).getStartOffset())
+            : Long.MAX_VALUE;
     scansByBuckets.put(
         buckets,
         fetcher.fetchRange(
-            getBase(buckets.from()).manifest().files(),
+            source.manifest().files(),
             HashRange.ofBuckets(buckets),
-            this::loadRecords,
+            (records, onConsumed) -> loadRecords(records, maxVersion, onConsumed),
             /* onFinished= */ () -> {
-              streamBuckets(buckets).forEach(partitions::finishBucket);
+              for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
+                if (isBaseLost) {
+                  partitions.discardReplacedRecords(
+                      bucket, Position.getSnapshotAt(source.offset()));
+                }
+                partitions.finishBucket(bucket);
+              }
               endScan.run();
             },
             /* onMissing= */ () -> {
               endScan.run();
-              checkBases(buckets);
+              var _ = handleMissingFile(buckets, source);
             }));
   }
 
   /** A scan waits for the store, so that the event loop, which replays, does not have to. */
-  private void loadRecords(RecordBuffer records, Runnable onConsumed) {
-    records.emitRecords(partitions::loadRecord);
+  private void loadRecords(RecordBuffer records, long maxVersion, Runnable onConsumed) {
+    records.emitRecords(
+        (version,
+            bytes,
+            prefixOffset,
+            sortKeyOffset,
+            sortKeySize,
+            valueOffset,
+            valueSize,
+            expiryMillis) -> {
+          if (version <= maxVersion) {
+            partitions.loadRecord(
+                version,
+                bytes,
+                prefixOffset,
+                sortKeyOffset,
+                sortKeySize,
+                valueOffset,
+                valueSize,
+                expiryMillis);
+          }
+        });
     state.store().submitQuery(/* recordCount= */ 0, () -> records, _ -> onConsumed.run());
   }
 
-  /** While the catalog has a missing file, it is only unavailable, and the next request retries. */
-  private void checkBases(BucketRange buckets) {
-    if (streamBuckets(buckets).anyMatch(this::hasReplacedBase)) {
+  /**
+   * Returns whether a load can be repeated with other files. A file that the catalog still has is
+   * only unavailable, and the next request retries.
+   */
+  private boolean handleMissingFile(BucketRange buckets, Checkpoint source) {
+    if (streamBuckets(buckets).noneMatch(bucket -> bases.isReplaced(bucket, source))) {
+      return false;
+    }
+    if (bases.markReplacedBasesLost()) {
       listener.handleLostBase();
     }
-  }
-
-  private boolean hasReplacedBase(int bucket) {
-    List<CheckpointFile> liveFiles = catalog.getCheckpoint(bucket).manifest().files();
-    return !liveFiles.containsAll(getBase(bucket).manifest().files());
+    return !isStopped;
   }
 
   private static IntStream streamBuckets(BucketRange buckets) {
@@ -385,7 +420,7 @@ final class ColdLoader {
     }
 
     void startLoading(boolean isRequired) {
-      if (hashes.size() == MAX_BACKGROUND_LOOKUP_COUNT) {
+      if (hashes.size() == MAX_BACKGROUND_LOOKUP_COUNT || bases.isLost(bucket)) {
         var _ = requestBuckets(new BucketRange(bucket, bucket + 1), isRequired);
       } else {
         hashes.forEachLong(hash -> startLookup(hash, /* isBackground= */ true));

@@ -2,6 +2,7 @@ package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.log.client.FileReader;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.file.BlockCursor;
@@ -27,6 +28,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,14 +85,17 @@ final class LayerFetcher {
       Environment environment,
       FileReader reader,
       MissingFiles missingFiles,
+      Predicate<StoredFile> isDispensable,
       int stepBytes,
       Worker lookupWorker,
       Worker scanWorker) {
     this.stepBytes = stepBytes;
     this.missingFiles = missingFiles;
     this.laneBytes = (long) READS_PER_LANE * STEPS_PER_READ * stepBytes;
-    this.lookupLane = new Lane(lookupWorker, new RangeReader(environment, reader, laneBytes));
-    this.scanLane = new Lane(scanWorker, new RangeReader(environment, reader, laneBytes));
+    this.lookupLane =
+        new Lane(lookupWorker, new RangeReader(environment, reader, isDispensable, laneBytes));
+    this.scanLane =
+        new Lane(scanWorker, new RangeReader(environment, reader, isDispensable, laneBytes));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.log.client.FileReader;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Reads ranges of files of any size, with retries and with a bound on the bytes in flight. Commits
@@ -20,12 +22,21 @@ final class RangeReader {
 
   private final Environment environment;
   private final FileReader reader;
+  private final Predicate<StoredFile> isDispensable;
   private final Queue<Read> waitingReads = new ArrayDeque<>();
   private long maxPendingBytes;
   private long pendingBytes;
 
-  /** The last read that starts may exceed {@code maxPendingBytes}. */
-  RangeReader(Environment environment, FileReader reader, long maxPendingBytes) {
+  /**
+   * @param isDispensable whether newer files can replace one, so that its reads fail early
+   * @param maxPendingBytes the last read that starts may exceed it
+   */
+  RangeReader(
+      Environment environment,
+      FileReader reader,
+      Predicate<StoredFile> isDispensable,
+      long maxPendingBytes) {
+    this.isDispensable = isDispensable;
     this.environment = environment;
     this.reader = reader;
     this.maxPendingBytes = maxPendingBytes;
@@ -71,6 +82,7 @@ final class RangeReader {
         range.file(),
         range.position() + prefix.length,
         Math.min(range.sizeBytes() - prefix.length, FileMessage.MAX_READ_BYTES),
+        () -> isDispensable.test(range.file()),
         bytes -> handleReply(read, prefix, startNanos, bytes));
   }
 
@@ -81,7 +93,8 @@ final class RangeReader {
       finishRead(read, joinBytes(prefix, bytes));
     } else if (bytes.length > 0) {
       sendRequest(read, joinBytes(prefix, bytes), environment.getNanoTime());
-    } else if (environment.getNanoTime() - startNanos < Timing.MAX_LAG_NANOS) {
+    } else if (environment.getNanoTime() - startNanos < Timing.MAX_LAG_NANOS
+        && !isDispensable.test(read.range().file())) {
       environment.schedule(
           Timing.RETRY_INTERVAL_NANOS, () -> sendRequest(read, prefix, startNanos));
     } else {

@@ -224,7 +224,8 @@ final class ShardState implements AutoCloseable {
 
   /**
    * Returns null if {@code offset} is not among the recently applied, readable offsets. While a
-   * write through it is deferred, the result has the verdicts' digest and no buckets.
+   * write through it is deferred, or if that was applied without the record that it replaced, the
+   * result has the verdicts' digest and no buckets.
    */
   @Nullable StateDigests findDigests(long offset) {
     if (!isLoaded() || !hasDigests(offset)) {
@@ -232,7 +233,7 @@ final class ShardState implements AutoCloseable {
     }
     recordDigests.applyCorrections();
     long verdictDigest = verdictDigests[(int) (offset % verdictDigests.length)];
-    return offset <= findResolvedOffset()
+    return offset <= findResolvedOffset() && offset >= coldPartitions.getFirstExactOffset()
         ? new StateDigests(offset, buckets, verdictDigest, recordDigests.getDigest(offset))
         : new StateDigests(offset, BucketRange.NONE, verdictDigest, /* recordDigest= */ 0);
   }

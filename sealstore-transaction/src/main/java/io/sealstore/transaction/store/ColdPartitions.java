@@ -1,6 +1,9 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.log.Invariants.createViolation;
+
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
@@ -41,6 +44,7 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
 
   private long partitionCount;
   private long resetPosition;
+  private long firstExactOffset;
   private boolean isStalled;
 
   /** The store's tasks use this. */
@@ -220,6 +224,33 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
       partitionCount--;
       applyDeferredWrites(bucket, hash -> hash == partitionHash);
     }
+  }
+
+  /**
+   * Precedes {@link #finishBucket} after a load from files that include deferred mutations through
+   * {@code snapshot}, and so lack the records which those replace. The mutations then find these
+   * records absent, so the snapshots and digests before the last of them are lost.
+   */
+  public void discardReplacedRecords(int bucket, long snapshot) {
+    if (isBucketResident(bucket) || !store.getTotals().hasEvictedRecords(bucket)) {
+      return;
+    }
+    long position = deferredWrites.findLastPosition(bucket, snapshot);
+    if (position == NO_POSITION) {
+      throw createViolation(
+          "the files lack evicted records of bucket=%d, which no write replaces", bucket);
+    }
+    store.discardSnapshotsBelow(position);
+    firstExactOffset = Math.max(firstExactOffset, Position.getOffset(position));
+    LongConsumer correction = digestCorrector.apply(position);
+    store.submitTask(() -> correction.accept(store.getTotals().removeEvictedRecords(bucket)));
+  }
+
+  /**
+   * Returns the offset before which {@link #discardReplacedRecords} has invalidated the digests.
+   */
+  public long getFirstExactOffset() {
+    return firstExactOffset;
   }
 
   /** Declares that all records of {@code bucket} have been loaded. */

@@ -100,6 +100,18 @@ final class DeferredWrites implements AutoCloseable {
     return list == null ? ColdPartitions.NO_POSITION : NativeMemory.getLong(list.values[1]);
   }
 
+  /** As {@link #findFirstPosition}, for the last mutation through {@code maxPosition}. */
+  long findLastPosition(int bucket, long maxPosition) {
+    LongList list = findList(bucket);
+    for (int index = list == null ? -1 : list.size - 1; list != null && index > 0; index -= 2) {
+      long position = NativeMemory.getLong(list.values[index]);
+      if (position <= maxPosition) {
+        return position;
+      }
+    }
+    return ColdPartitions.NO_POSITION;
+  }
+
   /** Visits the partition hash of each mutation in order, while {@code visitor} returns true. */
   void visitHashes(int bucket, LongPredicate visitor) {
     LongList list = findList(bucket);

@@ -55,6 +55,7 @@ final class RecordTotals {
   /** The same for its size, with the headers. */
   private final long[] evictedBytes = new long[BucketRange.BUCKET_COUNT];
 
+  private final EvictedTotals evictedTables = new EvictedTotals();
   private final List<VerifyingCursor> cursors = new ArrayList<>();
   private byte[] valueBuffer = KeySlice.NO_BYTES;
   private long digest;
@@ -116,6 +117,31 @@ final class RecordTotals {
       throw createViolation(
           "the reloaded records of bucket=%d differ from the evicted ones", bucket);
     }
+  }
+
+  boolean hasEvictedRecords(int bucket) {
+    return evictedBytes[bucket] != 0;
+  }
+
+  /** Deletes the records of {@code bucket} that are evicted, and returns the digest's change. */
+  long removeEvictedRecords(int bucket) {
+    int first = bucket * BUCKET_WIDTH;
+    bucketTotals[first + DATA_BYTES] -= evictedBytes[bucket];
+    evictedTables.removeBucket(
+        bucket,
+        (tableId, count, sizeBytes) -> {
+          recordCount -= count;
+          dataBytes -= sizeBytes;
+          tables.removeRecords(tableId, count, sizeBytes);
+          bucketTotals[first + RECORD_COUNT] -= count;
+          bucketTotals[first + DATA_BYTES] += Records.HEADER_BYTES * count;
+        });
+    long digestDelta = -evictedDigests[bucket];
+    digest += digestDelta;
+    bucketTotals[first + DIGEST] += digestDelta;
+    evictedDigests[bucket] = 0;
+    evictedBytes[bucket] = 0;
+    return digestDelta;
   }
 
   /** Replaces the older mark, unless a record has had a version above {@code snapshot}. */
@@ -206,6 +232,7 @@ final class RecordTotals {
     int bucket = BucketRange.getBucket(key.partitionHash);
     int expiryBytes = expiryMillis == Mutation.NO_EXPIRY ? 0 : Long.BYTES;
     evictedBytes[bucket] += sign * (Records.HEADER_BYTES + key.getSize() + valueSize + expiryBytes);
+    evictedTables.addRecord(bucket, key, sign, sign * (key.getSize() + valueSize));
     long digestDelta = sign * hashRecord(key, version, valueHash, expiryMillis);
     evictedDigests[bucket] += digestDelta;
     addMarkDigests(bucket * BUCKET_WIDTH, version, -digestDelta);

@@ -38,6 +38,12 @@ final class TableTotals {
     total.sizeBytes += bytesDelta;
   }
 
+  void removeRecords(long tableId, long recordCount, long sizeBytes) {
+    Total total = totalsByTableId.getOrDefault(tableId, otherTables);
+    total.recordCount -= recordCount;
+    total.sizeBytes -= sizeBytes;
+  }
+
   /** Counters count toward their table. Of the reserved tables, only the keys can be large. */
   List<TableSize> listSizes() {
     return TableSize.mergeSizes(
