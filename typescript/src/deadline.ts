@@ -29,10 +29,14 @@ export class Deadline {
   getRemainingMillis(): number {
     const remainingMillis = Math.floor(this.#endMillis - performance.now());
     if (remainingMillis <= 0) {
-      const message = `timeoutMillis=${this.#timeoutMillis} passed; lastFailure=${this.lastFailure}`;
-      throw new NotAppliedError({ error: "timeout", message }, this.lastFailure);
+      throw this.createTimeoutError();
     }
     return remainingMillis;
+  }
+
+  createTimeoutError(): NotAppliedError {
+    const message = `timeoutMillis=${this.#timeoutMillis} passed; lastFailure=${this.lastFailure}`;
+    return new NotAppliedError({ error: "timeout", message }, this.lastFailure);
   }
 
   async waitFor(delayMillis: number): Promise<void> {

@@ -8,9 +8,6 @@ import { decodeFailure, NotAppliedError, OutcomeUnknownError, SealstoreError, Un
 /** A gateway with many connections closes a connection that has been idle for 30 s. */
 const MAX_IDLE_MILLIS = 20_000;
 
-/** A gateway accepts at most 4,096 connections. Further requests wait in the client. */
-const MAX_CONNECTION_COUNT = 256;
-
 const LOOPBACK_ADDRESSES = new BlockList();
 LOOPBACK_ADDRESSES.addSubnet("127.0.0.0", 8);
 LOOPBACK_ADDRESSES.addAddress("::1", "ipv6");
@@ -41,7 +38,7 @@ export class Gateway {
           " or permit connections without encryption and authentication with allowInsecure",
       );
     }
-    const options = { keepAlive: true, timeout: MAX_IDLE_MILLIS, maxSockets: MAX_CONNECTION_COUNT };
+    const options = { keepAlive: true, timeout: MAX_IDLE_MILLIS };
     this.#agent = secureContext ? new https.Agent({ ...options, secureContext }) : new http.Agent(options);
   }
 

@@ -2,6 +2,11 @@ import { randomInt } from "node:crypto";
 import type { Deadline } from "./deadline.js";
 import { hasReason, isGatewayFailure, isSingleCopyRefusal, OutcomeUnknownError, UnsentRequestError } from "./errors.js";
 import type { Gateway } from "./gateway.js";
+import { Semaphore } from "./semaphore.js";
+import { runUntracked } from "./work-tracker.js";
+
+/** A gateway accepts at most 4,096 connections. Further requests wait in the client, before they choose a gateway. */
+const MAX_REQUEST_COUNT = 256;
 
 /** The time after which a silent gateway is left. Within a call, it doubles whenever it passes at that gateway. */
 const SILENCE_TIMEOUT_MILLIS = 3000;
@@ -25,6 +30,7 @@ type Exchange<Result> = (gateway: Gateway, silenceMillis: number) => Promise<Res
 /** Sends requests to one gateway at a time, and repeats them at the next after a failure. */
 export class Gateways {
   readonly #gateways: Gateway[];
+  readonly #requestPermits = new Semaphore(MAX_REQUEST_COUNT);
   #index: number;
   #isClosed = false;
 
@@ -66,11 +72,22 @@ export class Gateways {
     }
   }
 
+  #runExchange<Result>(exchange: Exchange<Result>, deadline: Deadline): Promise<Result> {
+    return runUntracked(async () => {
+      await this.#requestPermits.acquirePermit(deadline);
+      try {
+        return await this.#tryGateways(exchange, deadline);
+      } finally {
+        this.#requestPermits.releasePermit();
+      }
+    });
+  }
+
   /**
    * Uses the first gateway that handles the request, and leaves that after a failure or a timeout. A denial stands if
    * every other gateway refuses the request too, or cannot be reached.
    */
-  async #runExchange<Result>(exchange: Exchange<Result>, deadline: Deadline): Promise<Result> {
+  async #tryGateways<Result>(exchange: Exchange<Result>, deadline: Deadline): Promise<Result> {
     let denial: unknown;
     for (let index = this.#index, count = 1; ; index = this.#index, count++) {
       if (this.#isClosed) {

@@ -1,4 +1,3 @@
-import { setImmediate } from "node:timers/promises";
 import { Attempt } from "./attempt.js";
 import {
   type CommitReply,
@@ -13,6 +12,7 @@ import { hasReason, NotAppliedError, type Retry } from "./errors.js";
 import type { Gateways, RequestBody } from "./gateways.js";
 import { Transaction } from "./transaction.js";
 import { decodeBytes, type JsonBytes } from "./values.js";
+import { WorkTracker } from "./work-tracker.js";
 
 /** A duplicate has only what the first commit stored. The position is undefined without writes. */
 export type TransactionResult<Value> =
@@ -79,16 +79,9 @@ export class TransactionRunner<Value> {
     transaction: Transaction,
     hasQueued: boolean,
   ): Promise<PromiseSettledResult<TransactionResult<Value>>> {
-    let [run] = await Promise.allSettled([(async () => this.#function(transaction))()]);
-    transaction.endTransaction();
-    await attempt.waitForReads();
-    // Work that the function has not awaited now makes its next call, without which the writes are incomplete.
-    await setImmediate();
+    let [run] = await Promise.allSettled([this.#runFunction(attempt, transaction)]);
     if (attempt.readFailure) {
       throw attempt.readFailure;
-    }
-    if (run.status === "fulfilled" && transaction.lateCallError) {
-      run = { status: "rejected", reason: transaction.lateCallError };
     }
     if (run.status === "fulfilled" && transaction.storedResult && !this.#key) {
       run = { status: "rejected", reason: new TypeError("setStoredResult needs an idempotencyKey") };
@@ -116,6 +109,23 @@ export class TransactionRunner<Value> {
       await Promise.allSettled([this.#gateways.sendOnce("rollback", attempt.encodeOptions(), this.#deadline)]);
     }
     return run.status === "rejected" ? run : { status: "fulfilled", value: { isDuplicate: false, value: run.value } };
+  }
+
+  /** Rejects unless the transaction has all writes of the function, even those of work that it has not awaited. */
+  async #runFunction(attempt: Attempt, transaction: Transaction): Promise<Value> {
+    const tracker = new WorkTracker();
+    try {
+      const [run] = await Promise.allSettled([(async () => tracker.runFunction(() => this.#function(transaction)))()]);
+      transaction.endTransaction();
+      await attempt.waitForReads();
+      if (run.status === "rejected") {
+        throw run.reason;
+      }
+      await tracker.waitForWork().finally(() => transaction.checkNoLateCall());
+      return run.value;
+    } finally {
+      tracker.close();
+    }
   }
 
   /** Closes the key. Returns its commit or the failure of the request's fields, if there is one. */

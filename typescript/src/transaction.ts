@@ -15,6 +15,7 @@ import {
   type JsonKey,
   Key,
 } from "./values.js";
+import { runUntracked } from "./work-tracker.js";
 
 export type Expiry = { timeToLiveMillis: number } | { expiryTime: Date };
 
@@ -34,12 +35,11 @@ interface Write {
 export class Transaction {
   /** @internal */
   storedResult?: JsonBytes;
-  /** @internal */
-  lateCallError?: Error;
   readonly #attempt: Attempt;
   readonly #writesByKey = new Map<string, Write>();
   readonly #additions: { key: JsonKey; [field: string]: unknown }[] = [];
   #hasEnded = false;
+  #lateCallError?: Error;
 
   /** @internal */
   constructor(attempt: Attempt) {
@@ -47,12 +47,21 @@ export class Transaction {
   }
 
   /** Returns the value, or undefined if there is no record. */
-  async get(key: Key): Promise<Buffer | undefined> {
-    return (await this.getAll([key]))[0];
+  get(key: Key): Promise<Buffer | undefined> {
+    return runUntracked(async () => (await this.#readValues([key]))[0]);
   }
 
   /** Reads up to 1,000 keys with one request. */
-  async getAll(keys: readonly Key[]): Promise<(Buffer | undefined)[]> {
+  getAll(keys: readonly Key[]): Promise<(Buffer | undefined)[]> {
+    return runUntracked(() => this.#readValues(keys));
+  }
+
+  /** Returns records in the order of their sort keys. Any write in the covered range is a conflict. */
+  scan(table: string, partitionKey: Bytes, options: ScanOptions = {}): Promise<Entry[]> {
+    return runUntracked(() => this.#scanEntries(table, partitionKey, options));
+  }
+
+  async #readValues(keys: readonly Key[]): Promise<(Buffer | undefined)[]> {
     this.#checkActive();
     const writes = keys.map((key) => this.#writesByKey.get(formatKey(key)));
     const unwrittenKeys = keys.filter((_, index) => !writes[index]).map(copyKey);
@@ -62,8 +71,7 @@ export class Transaction {
       .map((value) => value && copyBytes(value));
   }
 
-  /** Returns records in the order of their sort keys. Any write in the covered range is a conflict. */
-  async scan(table: string, partitionKey: Bytes, options: ScanOptions = {}): Promise<Entry[]> {
+  async #scanEntries(table: string, partitionKey: Bytes, options: ScanOptions): Promise<Entry[]> {
     this.#checkActive();
     const limit = getLimit(options);
     const start = new Key(table, partitionKey, options.prefix);
@@ -113,9 +121,16 @@ export class Transaction {
   endTransaction(): void {
     this.#hasEnded = true;
     if (this.#attempt.hasPendingReads()) {
-      this.lateCallError = new Error(
+      this.#lateCallError = new Error(
         "the transaction has ended during a read; its function must await all of its work",
       );
+    }
+  }
+
+  /** @internal */
+  checkNoLateCall(): void {
+    if (this.#lateCallError) {
+      throw this.#lateCallError;
     }
   }
 
@@ -146,8 +161,8 @@ export class Transaction {
 
   #checkActive(): void {
     if (this.#hasEnded) {
-      this.lateCallError = new Error("the transaction has ended; its function must await all of its work");
-      throw this.lateCallError;
+      this.#lateCallError = new Error("the transaction has ended; its function must await all of its work");
+      throw this.#lateCallError;
     }
   }
 }

@@ -178,3 +178,38 @@ test("refuses a feed from a position of another log", async (context) => {
 
   await assert.rejects(pages.next(), { reason: "position_trimmed" });
 });
+
+test("sends no queued call to a gateway that was silent", async (context) => {
+  let silentIndex;
+  let silentReadCount = 0;
+  const startGateway = (index) =>
+    startProxy(context, (path, forwardRequest, response) => {
+      silentIndex ??= index;
+      if (index !== silentIndex) return relayReply(forwardRequest, response);
+      if (path === "/v1/read") silentReadCount++;
+    });
+  const client = connectClient(context, [await startGateway(0), await startGateway(1)]);
+  const key = createPartition().createKey("seat");
+
+  await Promise.all(Array.from({ length: 600 }, () => client.getRecords([key])));
+
+  assert.ok(silentReadCount <= 256, `silentReadCount=${silentReadCount}`);
+});
+
+test("answers a call beside 256 open streams of changes", { timeout: 120_000 }, async (context) => {
+  const client = connectClient(context);
+  const streams = Array.from({ length: 256 }, () => client.readChanges({ tables: ["typescript-unused"] }));
+  await Promise.all(streams.map((stream) => stream.next()));
+
+  assert.deepEqual(await client.getRecords([createPartition().createKey("seat")]), [undefined]);
+});
+
+test("ends a queued call at its own timeout", async (context) => {
+  const client = connectClient(context, await startProxy(context, () => {}));
+  const key = createPartition().createKey("seat");
+  Promise.allSettled(Array.from({ length: 256 }, () => client.getRecords([key])));
+
+  const call = client.runTransaction((transaction) => transaction.get(key), { timeoutMillis: 100 });
+
+  await assert.rejects(call, { reason: "timeout", message: /lastFailure=undefined/ });
+});

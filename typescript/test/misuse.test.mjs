@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { connectClient, createIdempotencyKey, createPartition, readText, TABLE } from "./cluster.mjs";
+import { promisify } from "node:util";
+import { connectClient, createIdempotencyKey, createPartition, GATEWAY_URL, readText, TABLE } from "./cluster.mjs";
 
 test("commits nothing if a write follows a read that the function has not awaited", async (context) => {
   const client = connectClient(context);
@@ -47,9 +50,7 @@ test("commits nothing if the function ends during a read, however late the write
   assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
 });
 
-test("commits nothing if work without a read follows the function's end", {
-  todo: "typescript-late-call-commits-part",
-}, async (context) => {
+test("commits nothing if work without a read follows the function's end", async (context) => {
   const client = connectClient(context);
   const [from, to] = ["from", "to"].map(createPartition().createKey);
 
@@ -60,6 +61,75 @@ test("commits nothing if work without a read follows the function's end", {
   await Promise.allSettled([call]);
 
   assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
+});
+
+const sharedPromise = new Promise(() => {});
+
+/** Each returns the promise that the transaction's function fails to await. */
+const UNAWAITED_WORK = {
+  "a timer": async (write) => write(await setTimeout(50)),
+  "a file": (write) => readFile(import.meta.filename).then(write),
+  "a fetch": (write) => fetch(`${GATEWAY_URL}/ready`).then(write),
+  // biome-ignore lint/suspicious/noThenProperty: database clients return such objects
+  "a thenable": async (write) => write(await { then: (resolve) => globalThis.setTimeout(resolve, 50) }),
+  "a promise from outside of the function": async (write) => write(await sharedPromise),
+  "the loser of a race": (write) => Promise.race([sharedPromise.then(write), undefined]),
+};
+
+for (const [name, startWork] of Object.entries(UNAWAITED_WORK)) {
+  test(`commits nothing if work that is not awaited waits for ${name}`, async (context) => {
+    const client = connectClient(context);
+    const [from, to] = ["from", "to"].map(createPartition().createKey);
+
+    await assert.rejects(
+      client.runTransaction((transaction) => {
+        transaction.put(from, "-5");
+        startWork(() => transaction.put(to, "5")).catch(() => {});
+      }),
+      /must await all of its work/,
+    );
+
+    assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
+  });
+}
+
+test("commits nothing if work that is not awaited fails before its write", async (context) => {
+  const client = connectClient(context);
+  const { partition, createKey } = createPartition();
+  // The test runner would fail at the unhandled rejection, which this program survives.
+  const program = `
+    import { Client, Key } from "@sealstore/client";
+    process.on("unhandledRejection", () => {});
+    const client = new Client("${GATEWAY_URL}", { timeoutMillis: 120000 });
+    const credit = async () => { await 0; throw new Error("no such account"); };
+    const transfer = (transaction) => { transaction.put(new Key("${TABLE}", "${partition}", "from"), "-5"); credit(); };
+    await client.runTransaction(transfer).catch((error) => console.log(error.message));
+    client.close();`;
+
+  const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]);
+
+  assert.equal(stdout, "no such account\n");
+  assert.equal(await readText(client, createKey("from")), undefined);
+});
+
+test("commits beside work that cannot lose a write", async (context) => {
+  const client = connectClient(context);
+  const key = createPartition().createKey("seat");
+
+  await client.runTransaction(async (transaction) => {
+    let timer;
+    await Promise.race([transaction.get(key), new Promise((resolve) => (timer = globalThis.setTimeout(resolve, 1e6)))]);
+    clearTimeout(timer);
+    await fetch(`${GATEWAY_URL}/ready`);
+    await (await fetch(`${GATEWAY_URL}/v1/position`, { method: "POST", body: "{}" })).text();
+    await Promise.allSettled([readFile("/absent"), client.getRecords([key])]);
+    await client.runTransaction((inner) => inner.get(key));
+    await assert.rejects(async () => readFile("/absent"));
+    transaction.put(key, "sold");
+    setTimeout(1).then(() => "background work that ends");
+  });
+
+  assert.equal(await readText(client, key), "sold");
 });
 
 test("refuses a feed's position or log id that may have been rounded", async (context) => {
