@@ -3,21 +3,17 @@
 **Reports.** http-generated-client-drops-blank-bytes. Found by an independent tester (a model) of the Python client and the HTTP
 API.
 
-**Symptom.** A client from OpenAPI Generator 7.14 with `--library native` returns null for an empty value and for a sort key of
+**Symptom.** A client from OpenAPI Generator 7.14 with `--library native` returned null for an empty value and for a sort key of
 one space. The gateway's JSON is correct.
 
-**Cause.** `Bytes` has no type, so the generator wraps optional fields in `JsonNullable`, whose deserializer drops blank strings.
+**Cause.** `Bytes` has no type, so the generator wrapped optional fields in `JsonNullable`, whose deserializer drops blank strings.
 
-**Fix.** None in the product; this stays open. The manual names the generator's option `openApiNullable=false`, with which the
-fields are plain objects.
+**Fix.** Each optional property refers to `Bytes` through `allOf`, beside `x-nullable: false`. The generator applies that extension last only for a property with one `allOf` entry.
+The `native` client, with default options, now returns `""`, `" "`, a Base64 object and an absent value as they were sent. The default Java library and the Python client still compile.
 
-Five forms of the schema were generated. `nullable: false` and `not: {type: null}` change nothing. A list of types and `anyOf`
-create a wrapper class, which breaks callers that pass strings. `allOf` with one empty schema gives a plain `Object` in the native
-library, but the default library then calls `Object.validateJsonElement`, which does not exist, and the Python generator logs 36
-errors. In a second attempt, `additionalProperties: true`, `x-nullable: false`, empty `properties`, `minLength`, `maxProperties` and an empty `allOf` changed nothing, and
-`oneOf` with one empty schema created a wrapper class. Sending blank strings in Base64 would break the documented form of responses.
+**What failed.** Two earlier attempts changed the schema `Bytes` itself. `nullable`, `x-nullable`, `not`, `additionalProperties`, `properties`, `minLength` and `maxProperties` changed nothing there. A list of types, `anyOf` and `oneOf`
+created a wrapper class, and `allOf` broke the default library. On the property, `x-nullable` beside `$ref` and `nullable` beside `allOf` have no effect.
 
-**Cost.** None.
+**Cost.** None. The wire format is the same.
 
-**Test.** `OpenApiTest.hasNoOptionalValueWithoutType`, expected to fail. It checks the cause in the schema, and does not run the generator. Requiring `value` would change the
-documented response for an absent record.
+**Test.** `OpenApiTest.declaresOptionalBytesNotNullable` checks the form of every such property. It does not run the generator. It replaces an expected failure that demanded a type or a required `value`, both of which would change the API.

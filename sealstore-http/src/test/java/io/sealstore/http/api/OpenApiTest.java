@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -73,15 +72,25 @@ class OpenApiTest {
   }
 
   /**
-   * OpenAPI Generator wraps such a property in JsonNullable, which reads a blank string as absent.
+   * OpenAPI Generator wraps an optional property without a type in JsonNullable, which reads a
+   * blank string as absent. It honors x-nullable only beside allOf.
    */
   @Test
-  @ExpectedToFail("journal/bugs/clients/http-generated-client-drops-blank-bytes.md")
-  void hasNoOptionalValueWithoutType() {
-    boolean isRequired = readStrings(SCHEMAS.at("/StoredRecord/required")).contains("value");
-    JsonNode schema = SCHEMAS.get(formatSchemaType(SCHEMAS.at("/StoredRecord/properties/value")));
+  void declaresOptionalBytesNotNullable() {
+    List<JsonNode> optionalProperties = new ArrayList<>();
+    for (JsonNode schema : SCHEMAS) {
+      for (Map.Entry<String, JsonNode> property : schema.path("properties").properties()) {
+        if (formatSchemaType(property.getValue()).equals("Bytes")
+            && !readStrings(schema.path("required")).contains(property.getKey())) {
+          optionalProperties.add(property.getValue());
+        }
+      }
+    }
 
-    assertThat(isRequired || schema.has("type")).isTrue();
+    assertThat(optionalProperties)
+        .contains(SCHEMAS.at("/StoredRecord/properties/value"))
+        .allMatch(
+            property -> property.has("allOf") && !property.path("x-nullable").asBoolean(true));
   }
 
   @Test
@@ -94,6 +103,9 @@ class OpenApiTest {
   private static String formatSchemaType(JsonNode schema) {
     if (schema.has("$ref")) {
       return schema.get("$ref").asString().replaceFirst(".*/", "");
+    }
+    if (schema.has("allOf")) {
+      return formatSchemaType(schema.at("/allOf/0"));
     }
     if (schema.has("items")) {
       return formatSchemaType(schema.get("items")) + "[]";
