@@ -1,6 +1,6 @@
 # successive-clock-errors-need-reset
 
-**Found by** a developer (a model), in `RandomRunTest`. It is an open gap of the simulator, not a bug of log time.
+**Found by** a developer (a model), in `RandomRunTest`. It was a gap of the simulator, not a bug of log time.
 
 **Symptom.** On `18da4e34`, `scripts/simulate --seed 240` ends with log time 79 s ahead of all clocks, so `status` keeps a problem and the run fails its liveness. On `2ee1a7b4` that seed has another schedule, and passes.
 
@@ -18,5 +18,6 @@
 The run times out at 69.1 s, which leaves the 79 s.
 The fault pauses for 150 to 700 ms between its two errors, so it sometimes exceeds the promise. But `ClockFaults` sends `reset-time`, the remedy that `status` names, only after a jump of all clocks. A lead that outlasts the timeout of 60 s then fails the run.
 
-**Fix, tried but not committed.** The repair in `jumpClocksInSuccession` starts `resetLogTimeWhileAhead` if log time is ahead. With that, seed 240 passes on `18da4e34`.
-It also changes the schedule of every seed whose smaller lead now ends by itself, so it needs a full run of the seeds and the mutants.
+**Fix.** The repair in `jumpClocksInSuccession` also starts `resetLogTimeWhileAhead`, which sends `reset-time` only while log time is ahead of the true time. With that, seed 240 passes on `18da4e34`.
+
+**It is as strict.** `ClockOracle.checkLogTime` still fails a run at any lead that the readings of one window do not justify, before a reset can follow. No limit or seed has changed.

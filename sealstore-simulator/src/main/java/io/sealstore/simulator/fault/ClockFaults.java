@@ -96,6 +96,7 @@ final class ClockFaults {
     return () -> {
       repairs.forEach(Runnable::run);
       repairs.clear();
+      watchLogTime(); // Both errors can fall into one window, which is outside the promise.
     };
   }
 
@@ -104,11 +105,15 @@ final class ClockFaults {
     Runnable correction = addError(storageHosts, drawError());
     return () -> {
       correction.run();
-      if (!isWatchingLogTime) {
-        isWatchingLogTime = true;
-        resetLogTimeWhileAhead();
-      }
+      watchLogTime();
     };
+  }
+
+  private void watchLogTime() {
+    if (!isWatchingLogTime) {
+      isWatchingLogTime = true;
+      resetLogTimeWhileAhead();
+    }
   }
 
   /** Continues until the end of the run, because a delayed batch can still have a wrong stamp. */
