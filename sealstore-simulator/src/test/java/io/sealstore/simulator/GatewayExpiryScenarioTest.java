@@ -2,6 +2,7 @@ package io.sealstore.simulator;
 
 import static io.sealstore.client.TransactionOptions.DEFAULT;
 import static io.sealstore.simulator.ExpiryFaults.holdPurges;
+import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -11,6 +12,8 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.Change;
 import io.sealstore.client.ChangePage;
 import io.sealstore.client.Precondition;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +183,31 @@ class GatewayExpiryScenarioTest {
 
     cluster.runFor(DELAY);
 
+    assertThat(hasRecord(HOLD)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsUnchangedRangeOnlyIfHoldWasPresentAtItsCommit(boolean isPinned) {
+    holdTicksAndPurges(cluster);
+    putHold();
+    AsyncReservation reservation = isPinned ? pinHold() : null;
+    cluster.runFor(DELAY);
+    // Without the pin, the stamp of this commit expires the hold at the commit's own position.
+    Consumer<WriteOperations> writer = writes -> writes.put(TICKET, VALUE);
+    var sale =
+        reservation == null
+            ? client.commitConditionally(DEFAULT, List.of(), writer)
+            : reservation.commitConditionally(
+                DEFAULT, null, List.of(Precondition.ofPresence(HOLD)), writer);
+    Position commit = cluster.waitForResult(sale).position();
+
+    var unchanged = Precondition.ofUnchangedRange(ScanQuery.ofPartition(HOLD), commit);
+    var nextCommit =
+        client.commitConditionally(DEFAULT, List.of(unchanged), writes -> writes.delete(TICKET));
+
+    boolean hasFailed = cluster.waitForResult(nextCommit.handle((_, failure) -> failure != null));
+    assertThat(hasFailed).isEqualTo(isPinned);
     assertThat(hasRecord(HOLD)).isFalse();
   }
 

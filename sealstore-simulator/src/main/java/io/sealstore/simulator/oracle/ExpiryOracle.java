@@ -245,8 +245,12 @@ public final class ExpiryOracle {
         && put.value()[0] == 1;
   }
 
-  /** Must follow the first verdict of each record, and its writes. */
+  /**
+   * Must follow the first verdict of each record, and its writes. A holder commits on its pinned
+   * records, so they expire after its {@code position}. No record has the last one of an entry.
+   */
   void finishRecord(RecordView record, Outcome outcome, long position) {
+    expireRecords(position);
     long pinId = record.getValidity().pinId();
     if (!record.isPin()) {
       time.endPin(pinId);
@@ -254,7 +258,7 @@ public final class ExpiryOracle {
       simulation.countPath("oracle_pins", 1);
       time.startPin(pinId, record.copyReads(), position);
     }
-    expireRecords(position);
+    expireRecords(position + 1);
   }
 
   private void expireRecords(long position) {

@@ -112,7 +112,7 @@ public final class StateModel {
   /** Returns the versions that a failure of a range condition at {@code position} may report. */
   public List<Long> listViolations(Condition condition, long position) {
     return condition.kind() == Condition.Kind.UNCHANGED_RANGE
-        ? Stream.concat(selectChanges(condition, position), selectBoundaryExpiries(condition))
+        ? selectChanges(condition, position)
             .filter(change -> change.effect() != Effect.NONE)
             .map(Change::version)
             .toList()
@@ -121,14 +121,6 @@ public final class StateModel {
             .filter(VersionedValue::isPresent)
             .map(VersionedValue::version)
             .toList();
-  }
-
-  /** The commit at a condition's own position may have read a record that expired there. */
-  private Stream<Change> selectBoundaryExpiries(Condition condition) {
-    return selectKeys(condition)
-        .flatMap(key -> changesByKey.getOrDefault(key, List.of()).stream())
-        .filter(change ->
-            change.position() == condition.version() && change.version() < change.position());
   }
 
   private boolean hasVisibleChange(Condition condition, long position) {
