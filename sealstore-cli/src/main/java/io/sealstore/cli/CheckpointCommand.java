@@ -31,17 +31,14 @@ final class CheckpointCommand implements Callable<Integer> {
 
   @Option(
       names = "--erase",
-      description = "Run it twice, which also deletes the log files that the first trims in part.")
+      description = "Also wait for named feeds, and exit with 3 if they or a standby keep the log.")
   boolean shouldErase;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
-      CheckpointResult result =
-          shouldErase
-              ? CheckpointResult.eraseValues(admin, timeout)
-              : CheckpointResult.runCheckpoint(admin, timeout);
+      CheckpointResult result = CheckpointResult.runCheckpoints(admin, timeout, shouldErase);
       TrimReport report = result.report();
       List<String> nodeIds = report.untrimmedNodeIds();
       String text = "Checkpointed, and trimmed the log below offset " + result.trimOffset() + ".";

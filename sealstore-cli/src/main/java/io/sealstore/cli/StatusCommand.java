@@ -37,10 +37,9 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.READ_ONLY))) {
-      if (shouldWait) {
-        admin.waitUntilHealthy(timeout.getTimeout());
-      }
-      StatusReport report = admin.fetchStatusWithFeeds();
+      StatusReport report =
+          admin.addFeeds(
+              shouldWait ? admin.waitForHealthyReport(timeout.getTimeout()) : admin.fetchStatus());
       output.printResult(report, formatReport(report));
       return shouldCheck && !report.isHealthy() ? UNHEALTHY_EXIT_CODE : ExitCode.OK;
     }

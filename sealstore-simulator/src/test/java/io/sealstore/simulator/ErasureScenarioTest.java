@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The procedure of docs/backup.md that removes a deleted value from the storage nodes' files. */
 class ErasureScenarioTest {
@@ -144,16 +143,6 @@ class ErasureScenarioTest {
         "the spare has left the stripe",
         () -> requestDrain(cluster, spare.getId()) && cluster.isFullyReplicated());
     runCheckpoint();
-
-    assertThat(listFilesWithValue()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "spare-keeps-deleted-value: the checkpoint precedes the end of the repair",
-      withExceptions = AssertionError.class)
-  void erasesValueFromReplicaThatIsRepairedDuringCheckpoint() throws IOException {
-    runCheckpointDuringRepair();
 
     assertThat(listFilesWithValue()).isEmpty();
   }

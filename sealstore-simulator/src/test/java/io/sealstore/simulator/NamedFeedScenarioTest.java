@@ -124,6 +124,22 @@ class NamedFeedScenarioTest {
   }
 
   @Test
+  void reportsWholeLagOfOvertakenFeed() {
+    startCluster(Long.MAX_VALUE);
+    createFeed(Duration.ofSeconds(40));
+    for (int round = 0; round < 8; round++) {
+      commitSales(/* count= */ 1, /* valueBytes= */ 100);
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+    commitSales(/* count= */ 1, /* valueBytes= */ 100);
+    runCheckpoint();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(fetchUsage().isOvertaken()).isTrue();
+    assertThat(fetchUsage().lagMillis()).isBetween(80_000L, 90_000L);
+  }
+
+  @Test
   void warnsAndYieldsToCommitsOnSmallDisks() {
     startCluster(/* diskBytes= */ 4 << 20);
     createFeed(Duration.ofDays(1));

@@ -133,7 +133,11 @@ class SlowWriterScenarioTest {
     MessageRule firstTables = holdTables(/* readerIndex= */ 0);
     var _ = holdTables(/* readerIndex= */ 1);
     var pressure =
-        new DiskPressure(List.of(), /* acceptsDeletes= */ true, /* needsCheckpoint= */ true);
+        new DiskPressure(
+            List.of(),
+            /* acceptsDeletes= */ true,
+            /* needsCheckpoint= */ true,
+            /* acceptsOutcomes= */ true);
     for (int index = 0; index < RECORD_COUNT && firstTables.getHeldMessages().isEmpty(); index++) {
       cluster.getOperator().sendRequest(getReader(0).getId(), _ -> pressure);
       var _ = commitRecords(1, 1);

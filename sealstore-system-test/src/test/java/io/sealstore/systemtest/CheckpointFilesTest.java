@@ -143,6 +143,24 @@ class CheckpointFilesTest {
     assertContentsAfterRestart();
   }
 
+  /** The value shares the open log file with the checkpoint, as after a repair. */
+  @Test
+  void erasesLogFilesByDefault() throws Exception {
+    cluster = ProcessCluster.startCluster(directory.resolve("source"), /* tolerance= */ 0);
+    byte[] marker = new byte[16];
+    new Random(3).nextBytes(marker);
+    Key key = Key.of("customer", "erased");
+    try (var client = cluster.connectClient()) {
+      client.commitConditionally(Map.of(), writes -> writes.put(key, marker));
+      client.commitConditionally(Map.of(), writes -> writes.delete(key));
+    }
+    assertThat(findFiles(marker)).isNotEmpty();
+
+    cluster.runSubcommand("checkpoint").assertSuccess();
+
+    assertThat(findFiles(marker)).allMatch(file -> file.toString().endsWith(".free"));
+  }
+
   /** The feed has acknowledged the delete, but holds later entries of the same log file. */
   @Test
   void erasesLogFilesOnceFeedAcknowledges() throws Exception {

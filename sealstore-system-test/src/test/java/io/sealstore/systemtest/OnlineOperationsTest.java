@@ -68,6 +68,40 @@ class OnlineOperationsTest {
   }
 
   @Test
+  void replacesDeadHostWhileGatewayIsDown() throws Exception {
+    try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(1))) {
+      var supervisor = new LocalCluster(directory);
+      addNodes(cluster, 3, /* shard= */ 0);
+      List<Role> dataRoles = List.of(Role.LAYOUT, Role.STORAGE);
+      addNode(cluster, "gateway-1", List.of(Role.GATEWAY));
+      addNode(cluster, "data-1", dataRoles);
+      saveConfig(cluster, /* stripeAndShardCount= */ 1);
+      launchNodes(supervisor, nodes);
+      cluster.runSubcommand("bootstrap").assertSuccess();
+      cluster.runSubcommand("status", "--wait").assertSuccess();
+      cluster.runSubcommand("put", "seat", "1", "--value=sold").assertSuccess();
+      cluster.findProcess("gateway-1").orElseThrow().destroyForcibly();
+      cluster.findProcess("node-3").orElseThrow().destroyForcibly();
+
+      addNode(cluster, "data-2", dataRoles);
+      saveConfig(cluster, /* stripeAndShardCount= */ 1);
+      cluster.runSubcommand("reload").assertSuccess();
+      supervisor.launchNode("data-2");
+      cluster.runSubcommand("drain", "node-3", "gateway-1").assertSuccess();
+      nodes.removeIf(node -> node.id().equals("node-3"));
+      saveConfig(cluster, /* stripeAndShardCount= */ 1);
+      cluster.runSubcommand("reload").assertSuccess();
+      assertThat(cluster.fetchStatus().get("nodes")).hasSize(5);
+
+      supervisor.launchNode("gateway-1");
+      JsonNode status = cluster.runSubcommand("status", "--wait", "--json").parseJson();
+      assertThat(status.get("available").asBoolean()).isTrue();
+      assertThat(status.get("fullyReplicated").asBoolean()).isTrue();
+      cluster.runSubcommand("get", "seat", "1").assertSuccess();
+    }
+  }
+
+  @Test
   void usesElasticGatewayWhileItRunsWithoutReload() throws Exception {
     try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(0))) {
       var supervisor = new LocalCluster(directory);
@@ -250,6 +284,11 @@ class OnlineOperationsTest {
       nodes.add(
           new NodeConfig(id, address, List.of(Role.values()), "data/" + id, null, shard, null));
     }
+  }
+
+  private void addNode(ProcessCluster cluster, String id, List<Role> roles) {
+    var address = new Address("127.0.0.1", cluster.getBasePort() + nodes.size());
+    nodes.add(new NodeConfig(id, address, roles, "data/" + id, null, null, null));
   }
 
   private void saveConfig(ProcessCluster cluster, int stripeAndShardCount) {

@@ -45,6 +45,11 @@ public final class DiskPressureTracker {
     return getPressure().acceptsDeletes();
   }
 
+  /** Returns false once half of the space for deletes is used. */
+  public boolean acceptsOutcomes() {
+    return getPressure().acceptsOutcomes();
+  }
+
   public boolean needsCheckpoint() {
     return getPressure().needsCheckpoint();
   }

@@ -1,5 +1,7 @@
 package io.sealstore.protocol.log;
 
+import io.sealstore.protocol.codec.Since;
+
 /**
  * How much log a storage node can hold.
  *
@@ -9,6 +11,7 @@ package io.sealstore.protocol.log;
  * @param fitsCheckpoint whether the disk would not be full after a full checkpoint and its trim
  * @param acceptsDeletes whether the free space exceeds what a checkpoint needs, failures included
  * @param acceptsCopies false if the free space may be too little for the copies of an epoch change
+ * @param acceptsOutcomes whether at least half of the space for deletes is free
  */
 public record DiskSpace(
     long storedBytes,
@@ -16,6 +19,7 @@ public record DiskSpace(
     int entryOverheadBytes,
     boolean fitsCheckpoint,
     boolean acceptsDeletes,
-    boolean acceptsCopies) {
-  public static final DiskSpace UNKNOWN = new DiskSpace(0, 0, 0, false, false, true);
+    boolean acceptsCopies,
+    @Since(value = 6, isIgnorable = true) boolean acceptsOutcomes) {
+  public static final DiskSpace UNKNOWN = new DiskSpace(0, 0, 0, false, false, true, false);
 }

@@ -205,11 +205,16 @@ public sealed interface LayoutMessage extends Message {
    * @param fullNodeIds the full replicas of the stripes that cannot store a batch
    * @param acceptsDeletes whether every stripe has space for deletes beside a checkpoint
    * @param needsCheckpoint whether a checkpoint would end the pressure, or make space for deletes
+   * @param acceptsOutcomes whether every stripe has at least half of its space for deletes
    */
   @WireId(140)
-  record DiskPressure(List<String> fullNodeIds, boolean acceptsDeletes, boolean needsCheckpoint)
+  record DiskPressure(
+      List<String> fullNodeIds,
+      boolean acceptsDeletes,
+      boolean needsCheckpoint,
+      @Since(value = 6, isIgnorable = true) boolean acceptsOutcomes)
       implements LayoutMessage {
-    public static final DiskPressure NONE = new DiskPressure(List.of(), true, false);
+    public static final DiskPressure NONE = new DiskPressure(List.of(), true, false, true);
   }
 
   /** Answers the heartbeats of a reader or replica that does not know how far behind it is. */

@@ -12,21 +12,21 @@ import java.util.stream.Stream;
  * @param feedNames the named feeds that hold the log from {@code trimOffset} on
  */
 public record CheckpointResult(long trimOffset, List<String> feedNames, TrimReport report) {
-  public static CheckpointResult runCheckpoint(ClusterAdmin admin, Duration timeout)
-      throws IOException, InterruptedException {
-    CheckpointReply reply = admin.runCheckpoint(timeout);
-    return new CheckpointResult(
-        reply.trimOffset(), reply.feedNames(), fetchReport(admin, reply.trimOffset()));
-  }
-
   /**
    * The first trim makes a node finish its open log file, and the second deletes that file. So a
-   * node that misses either is reported.
+   * node or a feed that prevents either is reported.
+   *
+   * @param waitsForFeeds whether a named feed gets time to acknowledge each request
    */
-  public static CheckpointResult eraseValues(ClusterAdmin admin, Duration timeout)
+  public static CheckpointResult runCheckpoints(
+      ClusterAdmin admin, Duration timeout, boolean waitsForFeeds)
       throws IOException, InterruptedException {
-    TrimReport first = trimThroughRequest(admin, timeout).report();
-    CheckpointResult result = trimThroughRequest(admin, timeout);
+    CheckpointResult firstResult = runCheckpoint(admin, timeout, waitsForFeeds);
+    TrimReport first = firstResult.report();
+    if (first.hasUntrimmedReplica() || !firstResult.feedNames().isEmpty()) {
+      return firstResult;
+    }
+    CheckpointResult result = runCheckpoint(admin, timeout, waitsForFeeds);
     TrimReport second = result.report();
     List<String> nodeIds =
         Stream.concat(first.untrimmedNodeIds().stream(), second.untrimmedNodeIds().stream())
@@ -36,13 +36,18 @@ public record CheckpointResult(long trimOffset, List<String> feedNames, TrimRepo
     return new CheckpointResult(
         result.trimOffset(),
         result.feedNames(),
-        new TrimReport(nodeIds, first.hasUntrimmedReplica() || second.hasUntrimmedReplica()));
+        new TrimReport(nodeIds, second.hasUntrimmedReplica()));
   }
 
   /** A feed whose consumer runs acknowledges the request while the report waits for the nodes. */
-  private static CheckpointResult trimThroughRequest(ClusterAdmin admin, Duration timeout)
+  private static CheckpointResult runCheckpoint(
+      ClusterAdmin admin, Duration timeout, boolean waitsForFeeds)
       throws IOException, InterruptedException {
     CheckpointReply reply = admin.runCheckpoint(timeout);
+    if (!waitsForFeeds) {
+      return new CheckpointResult(
+          reply.trimOffset(), reply.feedNames(), fetchReport(admin, reply.trimOffset()));
+    }
     long trimOffset = Math.max(reply.trimOffset(), reply.requestOffset() + 1);
     TrimReport report = fetchReport(admin, trimOffset);
     return report.hasUntrimmedReplica()

@@ -56,6 +56,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -161,8 +162,19 @@ public final class ClusterAdmin implements AutoCloseable {
    * gateway that the layout servers do not hear either.
    */
   public StatusReport fetchStatus() {
+    return fetchReport(this::fetchNewestStatus);
+  }
+
+  /** Reports the first healthy status, because a later one may be unhealthy again. */
+  public StatusReport waitForHealthyReport(Duration timeout)
+      throws IOException, InterruptedException {
+    ClusterStatus status = waitUntilHealthy(timeout);
+    return fetchReport(() -> Optional.of(status));
+  }
+
+  private StatusReport fetchReport(Supplier<Optional<ClusterStatus>> statusSource) {
     var nodeReplies = config.nodes().stream().map(this::fetchNodeStatus).toList();
-    Optional<ClusterStatus> newestStatus = fetchNewestStatus();
+    Optional<ClusterStatus> newestStatus = statusSource.get();
     Set<String> expectedIds = listExpectedNodeIds(newestStatus);
     List<StatusReport.Node> nodes =
         nodeReplies.stream()
@@ -174,9 +186,8 @@ public final class ClusterAdmin implements AutoCloseable {
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
   }
 
-  /** Like {@link #fetchStatus}, with the named feeds if a reader answers. */
-  public StatusReport fetchStatusWithFeeds() {
-    StatusReport report = fetchStatus();
+  /** Returns {@code report} with the named feeds, if a reader answers. */
+  public StatusReport addFeeds(StatusReport report) {
     return report.clusterVersion() < FeedKeys.FIRST_VERSION
         ? report
         : fetchFeeds(/* minPosition= */ 0).map(report::withFeeds).orElse(report);

@@ -1,5 +1,7 @@
 package io.sealstore.tools.admin;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -31,8 +34,12 @@ public final class Drain {
   /** Returns when no layout names the nodes and the others have the full redundancy. */
   public void drainNodes(List<String> nodeIds) throws IOException, InterruptedException {
     ClusterConfig remaining = removeNodes(nodeIds);
+    Set<Role> roles =
+        nodeIds.stream()
+            .flatMap(nodeId -> admin.getConfig().getNode(nodeId).roles().stream())
+            .collect(toSet());
     // A spare that is down would leave a group smaller.
-    admin.waitForStatus(timeout, status -> Redundancy.findDrainDeficit(remaining, status));
+    admin.waitForStatus(timeout, status -> Redundancy.findDrainDeficit(remaining, roles, status));
     List<String> drainedIds = new ArrayList<>();
     for (String nodeId : nodeIds) {
       progress.accept("Draining " + nodeId);
@@ -42,7 +49,7 @@ public final class Drain {
           REMEDY,
           status ->
               requestDrain(drainedIds, status)
-                  .or(() -> Redundancy.findDrainDeficit(remaining, status)));
+                  .or(() -> Redundancy.findDrainDeficit(remaining, roles, status)));
     }
     admin.waitForChange(
         timeout,

@@ -25,16 +25,18 @@ final class Redundancy {
 
   /** Returns why the cluster is not yet what {@code config} describes, if it is not. */
   static Optional<String> findDeficit(ClusterConfig config, ClusterStatus status) {
-    return findUnavailableNode(config, status)
+    return findUnavailableNode(listExpectedNodes(config, status), status)
         .or(() -> findClusterDeficit(config, status))
         .or(() -> findCutLinks(config, status));
   }
 
   /**
    * Returns why nodes that {@code remaining} lacks may not be drained now. Their replicas need not
-   * be complete, because they may never be.
+   * be complete, because they may never be. Only a node with one of {@code drainedRoles} can take
+   * over from them, so no other has to run.
    */
-  static Optional<String> findDrainDeficit(ClusterConfig remaining, ClusterStatus status) {
+  static Optional<String> findDrainDeficit(
+      ClusterConfig remaining, Set<Role> drainedRoles, ClusterStatus status) {
     Layout layout = status.layout();
     if (layout.stripes().size() > remaining.stripes()) {
       return findProblem(status)
@@ -51,12 +53,20 @@ final class Redundancy {
             .flatMap(stripe ->
                 stripe.selectNodeIds(member -> !completeMembers.contains(member)).stream())
             .toList();
-    return status.isAvailable()
+    boolean lacksOnlyDrainedReplicas =
+        status.isAvailable()
             && !incompleteIds.isEmpty()
             && incompleteIds.stream().noneMatch(remainingIds::contains)
-            && hasCompleteReplicas(status, layout.getQuorumSize())
-        ? findUnavailableNode(remaining, status).or(() -> findCutLinks(remaining, status))
-        : findDeficit(remaining, status);
+            && hasCompleteReplicas(status, layout.getQuorumSize());
+    List<Topology.Node> successors =
+        listExpectedNodes(remaining, status).stream()
+            .filter(node -> drainedRoles.stream().anyMatch(node::hasRole))
+            .toList();
+    return findUnavailableNode(successors, status)
+        .map(reason -> reason + ". If it does not return, drain it in the same command")
+        .or(() ->
+            lacksOnlyDrainedReplicas ? Optional.empty() : findClusterDeficit(remaining, status))
+        .or(() -> findCutLinks(remaining, status));
   }
 
   /** Beside a cut link, commits can depend on the node that an operation would take away. */
@@ -79,8 +89,9 @@ final class Redundancy {
         .toList();
   }
 
-  private static Optional<String> findUnavailableNode(ClusterConfig config, ClusterStatus status) {
-    for (Topology.Node node : listExpectedNodes(config, status)) {
+  private static Optional<String> findUnavailableNode(
+      List<Topology.Node> nodes, ClusterStatus status) {
+    for (Topology.Node node : nodes) {
       Optional<NodeStatus> nodeStatus = findNode(status, node.id());
       if (nodeStatus.isEmpty()) {
         return Optional.of(
@@ -155,7 +166,8 @@ final class Redundancy {
    */
   static Optional<String> findReaderForUnservedBuckets(
       ClusterConfig config, ClusterStatus status, List<String> nodeIds) {
-    if (findUnavailableNode(config, status).isPresent() || !status.isFullyReplicated()) {
+    if (findUnavailableNode(listExpectedNodes(config, status), status).isPresent()
+        || !status.isFullyReplicated()) {
       return Optional.empty();
     }
     List<BucketRange> servedRanges = listServedRanges(status, _ -> true);

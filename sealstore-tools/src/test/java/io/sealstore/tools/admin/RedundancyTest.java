@@ -12,9 +12,12 @@ import io.sealstore.protocol.log.ClusterStatus.CutLink;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.Test;
  */
 class RedundancyTest {
   private static final long EPOCH = 2;
+  private static final Set<Role> ALL_ROLES = Set.of(Role.values());
 
   @Test
   void waitsForCutLinkUnlessOneOfItsNodesIsDrained() {
@@ -38,12 +42,37 @@ class RedundancyTest {
   void drainsIncompleteReplicaOnlyIfAllOthersAreComplete() {
     ClusterConfig remaining = createConfig("b", "c", "d");
 
-    assertThat(Redundancy.findDrainDeficit(remaining, createStatus(List.of("a"), List.of())))
+    assertThat(
+            Redundancy.findDrainDeficit(
+                remaining, ALL_ROLES, createStatus(List.of("a"), List.of())))
         .isEmpty();
-    assertThat(Redundancy.findDrainDeficit(remaining, createStatus(List.of("b"), List.of())))
+    assertThat(
+            Redundancy.findDrainDeficit(
+                remaining, ALL_ROLES, createStatus(List.of("b"), List.of())))
         .isPresent();
-    assertThat(Redundancy.findDrainDeficit(remaining, createStatus(List.of("a", "b"), List.of())))
+    assertThat(
+            Redundancy.findDrainDeficit(
+                remaining, ALL_ROLES, createStatus(List.of("a", "b"), List.of())))
         .isPresent();
+  }
+
+  @Test
+  void waitsOnlyForDownNodeThatCanTakeOverDrainedRole() {
+    ClusterStatus status = createStatus(List.of(), List.of());
+    List<NodeStatus> nodeStatuses = new ArrayList<>(status.nodes());
+    Health health = new NodeHealth().createSnapshot();
+    nodeStatuses.add(new NodeStatus(new Member("e", 1), false, false, 0, EPOCH, health));
+    status = withNodes(status, nodeStatuses);
+    ClusterConfig config = createConfig("b", "c", "d");
+    List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+    nodes.add(
+        new NodeConfig(
+            "e", new Address("e", 7400), List.of(Role.GATEWAY), "data", null, null, null));
+    ClusterConfig remaining = config.withNodes(nodes);
+
+    assertThat(Redundancy.findDrainDeficit(remaining, Set.of(Role.STORAGE), status)).isEmpty();
+    assertThat(Redundancy.findDrainDeficit(remaining, ALL_ROLES, status).orElseThrow())
+        .contains("node=e is down", "drain it");
   }
 
   @Test
@@ -61,21 +90,15 @@ class RedundancyTest {
     health.isStorageDiskSlow = () -> true;
     List<NodeStatus> slowNodes =
         status.nodes().stream().map(node -> node.withHealth(health.createSnapshot())).toList();
-    var slowStatus =
-        new ClusterStatus(
-            status.layout(),
-            true,
-            true,
-            1,
-            1,
-            slowNodes,
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of());
+    ClusterStatus slowStatus = withNodes(status, slowNodes);
 
     assertThat(Drain.describeMembership("a", status)).isEqualTo("node=a is still a member");
     assertThat(Drain.describeMembership("a", slowStatus)).contains("spares=[d]", "slow");
+  }
+
+  private static ClusterStatus withNodes(ClusterStatus status, List<NodeStatus> nodes) {
+    return new ClusterStatus(
+        status.layout(), true, true, 1, 1, nodes, List.of(), List.of(), List.of(), List.of());
   }
 
   private static ClusterConfig createConfig(String... nodeIds) {

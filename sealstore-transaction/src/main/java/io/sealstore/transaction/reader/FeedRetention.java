@@ -17,7 +17,10 @@ import io.sealstore.transaction.replay.Replayer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -42,6 +45,9 @@ final class FeedRetention implements VerdictArchive {
   private final StandbyHold standby;
   private final FeedWarnings warnings;
   private final LogMarks marks = new LogMarks();
+
+  /** The first mark after the next offset of each overtaken feed, which {@link #marks} lacks. */
+  private final Map<Long, LogMark> trimmedMarksByOffset = new HashMap<>();
 
   FeedRetention(
       NodeContext context,
@@ -77,13 +83,14 @@ final class FeedRetention implements VerdictArchive {
   @Override
   public FeedHold updateHold(long safeOffset) {
     LogMark now = createMark();
+    List<StoredFeed> feeds = state.getReplayer().listFeeds();
+    keepMarksOfOvertakenFeeds(feeds);
     marks.discardBelow(state.getHistory().getFirstClusterOffset());
     if (!state.getReplayer().hasParts()) {
       marks.addMark(now);
     }
     long holdOffset = Long.MAX_VALUE;
     List<String> feedNames = new ArrayList<>();
-    List<StoredFeed> feeds = state.getReplayer().listFeeds();
     long nowMillis = warnings.extendLogTime(now.timeMillis());
     warnings.updateWarnings(
         feeds.stream()
@@ -186,11 +193,23 @@ final class FeedRetention implements VerdictArchive {
   }
 
   private long measureLagMillis(StoredFeed feed, long nowMillis) {
-    long nextOffset = getNextOffset(feed);
-    return marks
-        .findFirst(mark -> mark.offset() >= nextOffset && mark.timeMillis() > 0)
+    return findUnreadMark(getNextOffset(feed))
         .map(mark -> Math.max(0, nowMillis - mark.timeMillis()))
         .orElse(0L);
+  }
+
+  private Optional<LogMark> findUnreadMark(long nextOffset) {
+    return Optional.ofNullable(trimmedMarksByOffset.get(nextOffset))
+        .or(() -> marks.findFirst(mark -> mark.offset() >= nextOffset && mark.timeMillis() > 0));
+  }
+
+  private void keepMarksOfOvertakenFeeds(List<StoredFeed> feeds) {
+    List<Long> offsets =
+        feeds.stream().filter(this::isOvertaken).map(FeedRetention::getNextOffset).toList();
+    trimmedMarksByOffset.keySet().retainAll(offsets);
+    for (long offset : offsets) {
+      findUnreadMark(offset).ifPresent(mark -> trimmedMarksByOffset.put(offset, mark));
+    }
   }
 
   private boolean isLagging(StoredFeed feed, long nowMillis) {

@@ -57,16 +57,20 @@ public final class DiskPressureReporter {
 
     List<String> fullNodeIds = new ArrayList<>();
     boolean acceptsDeletes = true;
+    boolean acceptsOutcomes = true;
     boolean fitsCheckpoint = true;
     for (Group stripe : cluster.getLayout().stripes()) {
       List<String> replicaIds = listLiveReplicas(stripe, report -> report.storage().isDiskFull());
       if (!replicaIds.isEmpty() && !state.hasDiskSpace(stripe)) {
         fullNodeIds.addAll(replicaIds);
         acceptsDeletes &= hasQuorum(stripe, health -> health.storage().disk().acceptsDeletes());
+        acceptsOutcomes &= hasQuorum(stripe, health -> health.storage().disk().acceptsOutcomes());
         fitsCheckpoint &= hasQuorum(stripe, health -> health.storage().disk().fitsCheckpoint());
       }
     }
-    pressure = new DiskPressure(fullNodeIds, acceptsDeletes, fitsCheckpoint || !acceptsDeletes);
+    pressure =
+        new DiskPressure(
+            fullNodeIds, acceptsDeletes, fitsCheckpoint || !acceptsDeletes, acceptsOutcomes);
     if (!fullNodeIds.isEmpty()) {
       reportEndNanos = environment.getNanoTime() + DetectionTiming.REPORT_EXPIRY_NANOS;
     }

@@ -223,6 +223,7 @@ final class SpaceMonitor {
     checkFullness();
     double reservedBytes =
         1.5 * settings.minFreeBytes() + computeReserveBytes(CHECKPOINT_RESERVE_FACTOR);
+    double fullBytes = 2.0 * settings.minFreeBytes() + computeReserveBytes(DELETE_RESERVE_FACTOR);
     // Replaced files use the reserve. They lower the headroom, so that readers drop them in time.
     context.health().disk =
         new DiskSpace(
@@ -231,7 +232,8 @@ final class SpaceMonitor {
             ENTRY_FRAMING_BYTES + settings.blockBytes(),
             /* fitsCheckpoint= */ fitsFullCheckpoint(),
             /* acceptsDeletes= */ getFreeBytes() >= reservedBytes,
-            /* acceptsCopies= */ hasSpaceForRecovery(settings.minFreeBytes() / 4));
+            /* acceptsCopies= */ hasSpaceForRecovery(settings.minFreeBytes() / 4),
+            /* acceptsOutcomes= */ getFreeBytes() >= (reservedBytes + fullBytes) / 2);
     if (getFreeBytes() >= settings.minFreeBytes()) {
       reserve.saveIfChanged();
     }

@@ -38,9 +38,16 @@ final class CapacityCheck {
             .getCounter("gateway_memory_full_refusals", "Commits refused for reader memory");
   }
 
-  /** Returns null if there is space for {@code record}. */
-  @Nullable Refusal checkRecord(long requestId, TransactionRecord record) {
-    if (diskPressure.isFull() && !(diskPressure.acceptsDeletes() && hasOnlyDeletes(record))) {
+  /**
+   * Returns null if there is space for {@code record}.
+   *
+   * @param isOutcome whether it stores only the outcome of a request or the position of a feed.
+   *     Those may use half of the disk space for deletes.
+   */
+  @Nullable Refusal checkRecord(long requestId, TransactionRecord record, boolean isOutcome) {
+    if (diskPressure.isFull()
+        && !(diskPressure.acceptsDeletes() && hasOnlyDeletes(record))
+        && !(diskPressure.acceptsOutcomes() && isOutcome)) {
       diskFullRefusalCount.increment();
       return admission.createDiskFullRefusal(requestId);
     }

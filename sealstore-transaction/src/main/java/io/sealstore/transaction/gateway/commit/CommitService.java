@@ -125,7 +125,8 @@ public final class CommitService {
 
   /** Returns null if the disks, the readers and the queue have space for {@code request}. */
   private @Nullable Refusal checkCapacity(CommitRequest request) {
-    Refusal refusal = capacity.checkRecord(request.requestId(), request.transaction());
+    Refusal refusal =
+        capacity.checkRecord(request.requestId(), request.transaction(), /* isOutcome= */ false);
     if (refusal == null) {
       refusal = admission.checkCheckpointLag(request);
     }

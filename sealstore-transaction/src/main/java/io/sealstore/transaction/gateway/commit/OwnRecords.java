@@ -51,7 +51,7 @@ final class OwnRecords {
     TransactionId id = ids.acquireId();
     TransactionRecord record = factory.apply(id);
     ClientCall step = createStep(call, id);
-    Refusal refusal = capacity.checkRecord(call.requestId(), record);
+    Refusal refusal = capacity.checkRecord(call.requestId(), record, /* isOutcome= */ true);
     if (refusal == null) {
       appendSubmission(step, new Submission(record, isResubmission, priority, Contention.NONE));
     } else {
