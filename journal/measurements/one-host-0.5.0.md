@@ -97,7 +97,7 @@ A p99 is that of the burst's first second, and then the range of the other nine.
 - **The measured capacity of 0.5.0 is 13% lower, which may be a regression.** It is a closed loop of 6 s, after 20 s of load on new nodes. The cause was not traced.
   Candidates are the [compiler's options](../decisions/compiler-time.md), and the more frequent checkpoints, of which such a short window may hold one or none.
 - The offered rates follow each run's capacity, so 0.5.0 had a lighter load in the burst and after it. That flatters its share and its recovery.
-- A comparison of 0.5.0 with and without `InlineSmallCode=1000` was inconclusive, because three of its six runs exceeded their time limit. The capacity was 78,362 and 92,795 with the option, and 100,043 without it. Repeat it before trusting the option.
+- `InlineSmallCode=1000` is not the cause, as far as this machine can tell. In alternating runs of 15 s at 954a1de3, the capacity was 81,011, 79,549 and 104,822 with it, and 72,853, 98,017 and 81,666 without it. One build varies by 30% there, so the 13% of two pairs prove no regression either.
 
 ## Histories
 
