@@ -35,5 +35,10 @@
     <module name="SimplifyBooleanExpression"/>
     <module name="UpperEll"/>
     <module name="MissingJavadocType"/>
+    <module name="MatchXpath">
+      <property name="query"
+          value="//ANNOTATION[IDENT[@text='ExpectedToFail'] and not(.//IDENT[@text='withExceptions'])]"/>
+      <message key="matchxpath.match" value="Set withExceptions, so that no other failure is hidden."/>
+    </module>
   </module>
 </module>

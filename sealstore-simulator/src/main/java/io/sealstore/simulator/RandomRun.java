@@ -30,7 +30,8 @@ public final class RandomRun {
   /**
    * Returns the finished simulation of {@code seed}.
    *
-   * @throws io.sealstore.simulator.runtime.SimulationFailure if it violates a property
+   * @throws io.sealstore.simulator.runtime.OracleFailure if an event violates a property
+   * @throws io.sealstore.simulator.runtime.SimulationFailure if the run does not end correctly
    */
   public static Simulation runSeed(long seed) {
     return runSeed(new Simulation(seed), _ -> {});

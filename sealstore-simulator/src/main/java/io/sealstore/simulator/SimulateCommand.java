@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import io.sealstore.simulator.runtime.OracleFailure;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.SimulationFailure;
 import java.time.Duration;
@@ -86,7 +87,10 @@ public final class SimulateCommand implements Callable<Integer> {
     } catch (RuntimeException | Error e) {
       failureCount.incrementAndGet();
       String message =
-          (e instanceof SimulationFailure ? e : simulation.createFailure(e)).getMessage();
+          (e instanceof SimulationFailure || e instanceof OracleFailure
+                  ? e
+                  : simulation.createFailure(e))
+              .getMessage();
       System.out.printf("FAILED %s%n  Rerun: scripts/simulate --seed %d --trace%n", message, seed);
       if (isTracing) {
         e.printStackTrace(System.out);

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The production roles on a simulated network, disks and clocks. Time passes only in the methods
  * that wait. The oracles check every message and layout meanwhile, and a violation makes the
- * waiting method throw a {@link io.sealstore.simulator.runtime.SimulationFailure}.
+ * waiting method throw a {@link io.sealstore.simulator.runtime.OracleFailure}.
  */
 public final class SimulatedCluster implements AutoCloseable {
   /** Longer than the longest quarantine and backoff together. */

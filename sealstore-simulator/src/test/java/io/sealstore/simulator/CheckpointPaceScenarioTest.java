@@ -23,11 +23,11 @@ class CheckpointPaceScenarioTest {
   private static final String UNEVEN_RATE =
       "checkpoint-rate-is-uneven: checkpoints pause between their intervals";
 
-  /** Two tests judge each of these long runs. */
+  /** Three tests judge each of these long runs. */
   private static final Map<List<Number>, List<Long>> SAMPLES_BY_SETUP = new HashMap<>();
 
   @Test
-  @ExpectedToFail(UNEVEN_RATE)
+  @ExpectedToFail(value = UNEVEN_RATE, withExceptions = AssertionError.class)
   void writesCheckpointsOfAllShardsAsEvenShareOfLog() {
     ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 4, 0), 64 << 10);
     try (var cluster = startOnSharedFileSystem(spec, 100, /* hasBudget= */ true)) {
@@ -58,31 +58,31 @@ class CheckpointPaceScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(UNEVEN_RATE)
+  @ExpectedToFail(value = UNEVEN_RATE, withExceptions = AssertionError.class)
   void keepsPeakRateNearMeanOnSmallestDisks() {
     assertPeakNearMean(3, 4.2, 1, 1.5);
   }
 
   @Test
-  @ExpectedToFail(UNEVEN_RATE)
+  @ExpectedToFail(value = UNEVEN_RATE, withExceptions = AssertionError.class)
   void keepsPeakRateNearMeanOnSmallDisksWithRateSteps() {
     assertPeakNearMean(3, 4.6, 2, 1.5);
   }
 
   @Test
-  @ExpectedToFail(UNEVEN_RATE)
+  @ExpectedToFail(value = UNEVEN_RATE, withExceptions = AssertionError.class)
   void keepsPeakRateNearMeanWithRateSteps() {
     assertPeakNearMean(3, 5.5, 2, 1.5);
   }
 
   @Test
-  @ExpectedToFail(UNEVEN_RATE)
+  @ExpectedToFail(value = UNEVEN_RATE, withExceptions = AssertionError.class)
   void keepsPeakRateNearMeanOnSmallDisksOfSixShards() {
     assertPeakNearMean(6, 4.6, 1, 1.5);
   }
 
   @Test
-  @ExpectedToFail(UNEVEN_RATE)
+  @ExpectedToFail(value = UNEVEN_RATE, withExceptions = AssertionError.class)
   void keepsPeakRateNearMeanOnLargeDisksOfSixShards() {
     assertPeakNearMean(6, 8, 2, 2);
   }
@@ -92,6 +92,13 @@ class CheckpointPaceScenarioTest {
     List<Long> sampleBytes = getSamples(shardCount, checkpointsPerCopy, rateFactor);
     double meanBytes = sampleBytes.stream().mapToLong(Long::longValue).average().orElseThrow();
     assertThat(Collections.max(sampleBytes) / meanBytes).isLessThan(maxPeakRatio);
+  }
+
+  /** The README states this bound. */
+  @ParameterizedTest(name = "{0} shards, {1} checkpoints of space, commit rate steps by {2}")
+  @CsvSource({"3, 4.2, 1", "3, 4.6, 2", "3, 5.5, 2", "6, 4.6, 1", "6, 8, 2"})
+  void keepsPeakRateWithinKnownBound(int shardCount, double checkpointsPerCopy, int rateFactor) {
+    assertPeakNearMean(shardCount, checkpointsPerCopy, rateFactor, 3.5);
   }
 
   @ParameterizedTest(name = "{0} shards, {1} checkpoints of space, commit rate steps by {2}")

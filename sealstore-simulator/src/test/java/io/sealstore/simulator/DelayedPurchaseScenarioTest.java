@@ -22,7 +22,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
-import io.sealstore.simulator.runtime.SimulationFailure;
+import io.sealstore.simulator.runtime.OracleFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,7 @@ class DelayedPurchaseScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "servers-trust-valid-until", withExceptions = SimulationFailure.class)
+  @ExpectedToFail(value = "servers-trust-valid-until", withExceptions = OracleFailure.class)
   void abortsDelayedPurchaseOfClientThatOmitsValidUntil() {
     assertSellsNothingOnExpiredRead(/* sendsValidUntil= */ false);
   }

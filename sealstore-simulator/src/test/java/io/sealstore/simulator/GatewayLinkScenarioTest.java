@@ -172,7 +172,9 @@ class GatewayLinkScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/client-failover/only-stalled-gateway-reachable.md")
+  @ExpectedToFail(
+      value = "journal/bugs/client-failover/only-stalled-gateway-reachable.md",
+      withExceptions = AssertionError.class)
   void commitsForClientThatReachesOnlyStalledGateway() {
     startLoad(/* isStaged= */ true, /* stripeCount= */ 1);
     List<String> otherIds =

@@ -550,7 +550,9 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("operator-stop-evicts-stopped-member")
+  @ExpectedToFail(
+      value = "operator-stop-evicts-stopped-member",
+      withExceptions = AssertionError.class)
   void keepsGroupsOfFiveWhenTwoSequencersStopOneAfterAnother() {
     List<Topology.Node> nodes =
         Stream.of("node-0", "node-1", "node-2", "node-3", "node-4")

@@ -8,6 +8,7 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.transaction.replay.ReplayFormat;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -29,7 +30,9 @@ class OutcomeRetentionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/requests/unresolvable-outcomes.md")
+  @ExpectedToFail(
+      value = "journal/bugs/requests/unresolvable-outcomes.md",
+      withExceptions = CompletionException.class)
   void resolvesOutcomeAfterManyCommitsInNewSlots() {
     assertResolvesAfterCommits(() -> commitWithId(createTransactionId()));
   }

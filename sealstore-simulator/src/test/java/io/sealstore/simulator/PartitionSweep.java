@@ -105,7 +105,7 @@ final class PartitionSweep implements Callable<Integer> {
     Result result;
     try {
       result = check.runCheck();
-    } catch (RuntimeException | AssertionError e) {
+    } catch (RuntimeException | Error e) {
       // An oracle has found a violation. The other sets still run.
       result = new Result(false, Duration.ZERO, 0, Optional.of("'" + check + "': " + e));
     }

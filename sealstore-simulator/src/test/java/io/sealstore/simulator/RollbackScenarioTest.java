@@ -9,8 +9,8 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.OracleFailure;
 import io.sealstore.simulator.runtime.Simulation;
-import io.sealstore.simulator.runtime.SimulationFailure;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +50,7 @@ class RollbackScenarioTest {
   @Test
   @ExpectedToFail(
       value = "joint-rollback: no process and no disk is left that has seen the commits",
-      withExceptions = SimulationFailure.class)
+      withExceptions = OracleFailure.class)
   void refusesJointRollbackAfterStopOfAllNodes() {
     commitAndRollBack("storage-0", "storage-1", "storage-2");
     cluster.getNodes().forEach(SimulatedNode::kill);

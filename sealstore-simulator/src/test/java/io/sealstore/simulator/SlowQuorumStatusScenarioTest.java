@@ -60,7 +60,9 @@ class SlowQuorumStatusScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/operations/status-denies-slow-commits.md")
+  @ExpectedToFail(
+      value = "journal/bugs/operations/status-denies-slow-commits.md",
+      withExceptions = AssertionError.class)
   void reportsClusterAsAvailable() {
     assertThat(statuses).allMatch(ClusterStatus::isAvailable);
   }

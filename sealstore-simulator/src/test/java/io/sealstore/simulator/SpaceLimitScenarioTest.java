@@ -168,7 +168,9 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("the space of a checkpoint is closed to deletes, even if no checkpoint fits")
+  @ExpectedToFail(
+      value = "the space of a checkpoint is closed to deletes, even if no checkpoint fits",
+      withExceptions = AssertionError.class)
   void deletesRecordWithLessThanOneCheckpointFree() {
     try (var cluster = startOnSharedFileSystem(SPEC, 6, /* hasBudget= */ true)) {
       var client = new ScenarioClient(cluster);

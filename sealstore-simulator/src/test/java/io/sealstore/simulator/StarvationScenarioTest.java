@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -153,7 +154,9 @@ class StarvationScenarioTest {
 
   @Test
   @ExpectedToFail(
-      "either the attempt or the buyers must fail: journal/bugs/contention/reservation-limits.md")
+      value =
+          "either the attempt or the buyers must fail: journal/bugs/contention/reservation-limits.md",
+      withExceptions = CompletionException.class)
   void commitsLongAttemptForWhichBuyersCannotWait() {
     repeatTransaction(DEFAULT, tx -> updateKey(tx, HOT_SEAT));
 
@@ -187,7 +190,9 @@ class StarvationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("expiry-starves-long-high-priority-attempt")
+  @ExpectedToFail(
+      value = "expiry-starves-long-high-priority-attempt",
+      withExceptions = CompletionException.class)
   void commitsLongAttemptOfHighPriorityOnExpiringHolds() {
     assertCommit(scanExpiringHolds(Duration.ofMillis(2300)));
   }

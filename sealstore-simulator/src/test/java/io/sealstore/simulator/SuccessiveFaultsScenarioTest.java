@@ -19,19 +19,25 @@ class SuccessiveFaultsScenarioTest {
   @AutoClose private SimulatedCluster cluster;
 
   @Test
-  @ExpectedToFail("journal/bugs/failure-detection/dead-host-plus-restart.md")
+  @ExpectedToFail(
+      value = "journal/bugs/failure-detection/dead-host-plus-restart.md",
+      withExceptions = AssertionError.class)
   void commitsWhileOneLayoutServerIsDeadAndAnotherHasRestarted() {
     assertCommitsAfterDeathAndRestart("layout");
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/failure-detection/dead-host-plus-restart.md")
+  @ExpectedToFail(
+      value = "journal/bugs/failure-detection/dead-host-plus-restart.md",
+      withExceptions = AssertionError.class)
   void commitsWhileOneReplicaIsDeadAndAnotherHasRestarted() {
     assertCommitsAfterDeathAndRestart("storage");
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/failure-detection/shrunken-group.md")
+  @ExpectedToFail(
+      value = "journal/bugs/failure-detection/shrunken-group.md",
+      withExceptions = AssertionError.class)
   void commitsIfLayoutServerDiesWhenDroppedOneResumes() {
     assertCommitsAfterDeathInShrunkenGroup("layout");
   }

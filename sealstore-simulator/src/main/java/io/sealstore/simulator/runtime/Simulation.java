@@ -86,13 +86,13 @@ public final class Simulation {
    * Runs events until {@code condition} holds or {@code timeoutNanos} have passed.
    *
    * @return whether {@code condition} holds
-   * @throws SimulationFailure if an event has violated a property
+   * @throws OracleFailure if an event has violated a property
    */
   public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
     long deadlineNanos = nowNanos + timeoutNanos;
     while (true) {
       if (failure != null) {
-        throw new SimulationFailure(seed, nowNanos, failure);
+        throw new OracleFailure(createFailure(failure));
       }
       if (condition.getAsBoolean()) {
         return true;

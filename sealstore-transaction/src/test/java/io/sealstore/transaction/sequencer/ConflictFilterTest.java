@@ -167,7 +167,9 @@ class ConflictFilterTest {
   }
 
   @Test
-  @ExpectedToFail("the filter passes every resubmission, whatever its check costs in replay")
+  @ExpectedToFail(
+      value = "the filter passes every resubmission, whatever its check costs in replay",
+      withExceptions = AssertionError.class)
   void limitsResubmissionsWithExpensiveRangeChecks() {
     for (int index = 0; index < 20; index++) {
       submitRecord(createRecord(index, 0, ReadSet.EMPTY, OTHER_SEAT));

@@ -339,7 +339,9 @@ class ReservationTest {
   }
 
   @Test
-  @ExpectedToFail("the estimate assumes that the next turns are as slow as the last 16")
+  @ExpectedToFail(
+      value = "the estimate assumes that the next turns are as slow as the last 16",
+      withExceptions = AssertionError.class)
   void refusesNobodyIfTurnsBecomeFaster() {
     for (long id = 1; id <= 500; id++) {
       reserveKeys(id, readKeys(SEAT), SEAT);
