@@ -18,6 +18,7 @@ import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.AdminMessage.TableSizesReply;
 import io.sealstore.protocol.message.AdminMessage.TableSizesRequest;
+import io.sealstore.protocol.message.ClientMessage.ColdNotice;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
@@ -557,7 +558,9 @@ class EvictionScenarioTest {
 
     @Override
     public void send(Message message) {
-      messages.add(message);
+      if (!(message instanceof ColdNotice)) {
+        messages.add(message);
+      }
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContext;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MalformedRequestException;
+import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
@@ -105,7 +106,9 @@ abstract class SocketPeer implements Peer {
 
   @Override
   public final void send(Message message) {
-    if (!isConnected && !(host.isRunning() && requestConnection())) {
+    if (isConnected
+        ? MessageCodec.isOmitted(message, version)
+        : !(host.isRunning() && requestConnection())) {
       return;
     }
     if (output == null) {

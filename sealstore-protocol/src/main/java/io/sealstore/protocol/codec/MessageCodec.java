@@ -56,6 +56,17 @@ public final class MessageCodec {
     }
   }
 
+  /**
+   * Returns whether {@code message} is {@linkplain Since#isIgnorable omitted} in {@code version}.
+   */
+  public static boolean isOmitted(Message message, int version) {
+    Since since =
+        version >= VersionRange.SUPPORTED.highest()
+            ? null
+            : message.getClass().getAnnotation(Since.class);
+    return since != null && since.isIgnorable() && since.value() > version;
+  }
+
   /** Encodes in the version of this build. */
   public static void writeMessage(ByteBuf output, Message message) {
     writeMessage(output, message, VersionRange.SUPPORTED.highest());

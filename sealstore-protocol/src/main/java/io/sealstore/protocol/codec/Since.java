@@ -15,6 +15,8 @@ public @interface Since {
   /** The first version that has the element. */
   int value();
 
-  /** Whether an earlier version may omit a component that differs from its default. */
+  /**
+   * Whether an earlier version may omit the message, or a component that differs from its default.
+   */
   boolean isIgnorable() default false;
 }

@@ -361,6 +361,15 @@ public sealed interface ClientMessage extends Message {
   record UploadProgress(long requestId) implements ClientMessage {}
 
   /**
+   * From a reader to a gateway, and from there to the client: the request needs an evicted
+   * partition. The reader bounds such requests, so it leaves the windows and limits that it shares
+   * with others. Its reply or refusal follows.
+   */
+  @WireId(39)
+  @Since(value = 6, isIgnorable = true)
+  record ColdNotice(long requestId) implements ClientMessage {}
+
+  /**
    * Reads the next records of {@code table} in {@code shard}. Each request renews the retention of
    * its snapshot on the reader that serves it.
    *

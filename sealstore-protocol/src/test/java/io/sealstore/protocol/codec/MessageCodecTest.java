@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
 import java.util.Arrays;
@@ -24,6 +25,13 @@ class MessageCodecTest {
   public record Numbers(long[] values) {}
 
   private final ValueGenerator generator = new ValueGenerator(/* seed= */ 1);
+
+  @Test
+  void omitsOnlyIgnorableMessagesInEarlierVersions() {
+    assertThat(MessageCodec.isOmitted(new ClientMessage.ColdNotice(1), 5)).isTrue();
+    assertThat(MessageCodec.isOmitted(new ClientMessage.ColdNotice(1), 6)).isFalse();
+    assertThat(MessageCodec.isOmitted(new ClientMessage.Ping(1), 5)).isFalse();
+  }
 
   @ParameterizedTest
   @MethodSource(MESSAGE_TYPES)

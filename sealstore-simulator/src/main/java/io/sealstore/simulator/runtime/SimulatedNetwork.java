@@ -200,6 +200,9 @@ public final class SimulatedNetwork {
     VersionRange versions = receiver.getEnvironment().getVersions();
     if (simulation.drawBoolean(CODEC_RATE) || !versions.equals(transmission.versions())) {
       int version = versions.negotiateVersion(transmission.versions());
+      if (MessageCodec.isOmitted(message, version)) {
+        return;
+      }
       MessageCodec.writeMessage(codecBuffer.clear(), message, version);
       simulation.mixIntoTraceHash(ByteBufUtil.hashCode(codecBuffer));
       message = MessageCodec.readMessage(codecBuffer, version);

@@ -137,7 +137,7 @@ public final class Gateway {
           request.selector(),
           () ->
               router.routeRead(
-                  new ReadRouter.ReadOptions(call.session().id, request.priority()),
+                  new ReadRouter.ReadOptions(call, request.priority()),
                   request.selector(),
                   request.keys(),
                   call));

@@ -4,6 +4,7 @@ import static io.sealstore.log.Invariants.createViolation;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.ClientMessage.ColdNotice;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
@@ -43,6 +44,7 @@ final class ColdReads {
   private static final class HeldRead {
     final Waiter<ReadQuery> waiter;
     final long deadlineNanos;
+    long earlierServedCount;
 
     /** Those that a table scan waits for. */
     BucketRange buckets = BucketRange.NONE;
@@ -58,6 +60,7 @@ final class ColdReads {
   private final Supplier<PartitionSource> source;
   private final Consumer<Waiter<ReadQuery>> refuser;
   private final Consumer<Waiter<ReadQuery>> shedder;
+  private final ColdBacklog backlog = new ColdBacklog();
   private List<HeldRead> heldReads = new ArrayList<>();
 
   /**
@@ -121,6 +124,11 @@ final class ColdReads {
       Waiter<ReadQuery> ready = tryAdmitRead(state, read);
       if (ready != null) {
         readyReads.add(ready);
+        if (index < firstArrivalIndex) {
+          backlog.recordServedRead();
+        }
+      } else if (index >= firstArrivalIndex && state.isLoaded() && !startColdWait(read, nowNanos)) {
+        shedder.accept(read.waiter);
       } else if (heldReads.size() == MAX_READ_COUNT || nowNanos - read.deadlineNanos >= 0) {
         refuser.accept(read.waiter);
       } else if (heldReads.size() == MAX_READ_COUNT_WHILE_LOADING && !state.isLoaded()) {
@@ -148,6 +156,18 @@ final class ColdReads {
   void refuseReads() {
     heldReads.forEach(read -> refuser.accept(read.waiter));
     heldReads.clear();
+  }
+
+  /**
+   * Returns false if {@code read} must be refused, which the gateway then counts as no overload.
+   */
+  private boolean startColdWait(HeldRead read, long nowNanos) {
+    read.waiter.peer.send(new ColdNotice(read.waiter.request.request().requestId()));
+    read.earlierServedCount = backlog.getServedCount();
+    HeldRead oldest = heldReads.isEmpty() ? read : heldReads.getFirst();
+    long arrivalNanos = oldest.deadlineNanos - Timing.MAX_LAG_NANOS;
+    return !backlog.checkOverload(
+        nowNanos, heldReads.size(), arrivalNanos, oldest.earlierServedCount);
   }
 
   private @Nullable Waiter<ReadQuery> tryAdmitRead(ShardState state, HeldRead read) {

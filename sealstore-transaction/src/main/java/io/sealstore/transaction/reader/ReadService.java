@@ -183,7 +183,7 @@ final class ReadService {
         waiter.peer,
         waiter.request.request(),
         Reason.OVERLOADED,
-        "the reader is loading its records, and too many reads wait for theirs");
+        "too many reads wait for records that the reader is loading from the storage nodes");
   }
 
   private void handleRead(Peer peer, ShardRead read) {

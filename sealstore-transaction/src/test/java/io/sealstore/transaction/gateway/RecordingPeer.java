@@ -11,7 +11,7 @@ import java.util.Queue;
 public final class RecordingPeer implements Peer {
   public final Queue<Message> messages = new ArrayDeque<>();
   public final Queue<Overload> notices = new ArrayDeque<>();
-  long messageBytes;
+  public long messageBytes;
   long queuedBytes;
 
   @Override

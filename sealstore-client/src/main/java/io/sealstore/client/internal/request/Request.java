@@ -60,6 +60,7 @@ public abstract class Request {
   private long refusedPassedMillis;
   private boolean isThrottleable;
   private boolean isFirstRead;
+  private boolean isInWindow;
   private int commitBytes;
   private boolean hasUnansweredCopy;
 
@@ -273,7 +274,8 @@ public abstract class Request {
     connectionGeneration = route.connection.getGeneration();
     sendTickNanos = tickNanos;
     lastRefusal = null;
-    if (isThrottleable || isOverflow()) {
+    isInWindow = isThrottleable || isOverflow();
+    if (isInWindow) {
       route.throttle.addUnanswered(1);
     }
     commitBytes = Throttle.getCommitBytes(message);
@@ -286,12 +288,17 @@ public abstract class Request {
     } else if (state == State.IN_FLIGHT) {
       hasUnansweredCopy |= !isAnswered;
       recipient = null;
-      if (isThrottleable || isOverflow()) {
-        route.throttle.addUnanswered(-1);
-      }
-      requester.throttle.addUnansweredCommitBytes(-commitBytes);
+      leaveWindow();
     }
     state = State.UNSENT;
+  }
+
+  /** The copy in flight stops counting toward the windows of its connection. */
+  final void leaveWindow() {
+    route.throttle.addUnanswered(isInWindow ? -1 : 0);
+    isInWindow = false;
+    requester.throttle.addUnansweredCommitBytes(-commitBytes);
+    commitBytes = 0;
   }
 
   private void leaveUnsent(State newState) {

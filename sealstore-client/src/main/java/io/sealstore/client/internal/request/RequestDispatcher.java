@@ -11,6 +11,7 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
+import io.sealstore.protocol.message.ClientMessage.ColdNotice;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.FeedReply;
@@ -102,6 +103,7 @@ public final class RequestDispatcher {
     environment.addMessageHandler(ValidateReply.class, this::handleReply);
     environment.addMessageHandler(ReserveReply.class, this::handleReply);
     environment.addMessageHandler(Refusal.class, this::handleReply);
+    environment.addMessageHandler(ColdNotice.class, this::handleColdNotice);
   }
 
   /** Runs {@code task} on the environment's thread, or fails {@code result} if that has ended. */
@@ -365,6 +367,14 @@ public final class RequestDispatcher {
       request.handleReply(reply);
     } else {
       handleRefusal(request, refusal);
+    }
+  }
+
+  private void handleColdNotice(Peer sender, ColdNotice notice) {
+    Request request = table.findRequest(notice.requestId());
+    if (request != null && request.isInFlightTo(sender)) {
+      request.leaveWindow();
+      sendWaitingRequests(request.requester.throttle);
     }
   }
 

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Bounds the requests in flight: their bytes always, and their count under overload. A request
  * stays in flight until the slowest node that it needs has answered, so the bounds extend to the
  * log and the readers. Low priorities and new transactions are refused first, and under pressure
- * each connection gets an equal share.
+ * each connection gets an equal share. Only the bytes of a request count once it waits for an
+ * evicted partition, because its reader bounds those.
  */
 public final class AdmissionControl {
   /** The heap that a decoded key takes beyond its bytes. */
@@ -53,7 +54,7 @@ public final class AdmissionControl {
 
     void addCall(ClientCall call, int sign) {
       sizeBytes += sign * call.sizeBytes();
-      requestCount += call.kind() == ClientCall.Kind.LONG_POLL ? 0 : sign;
+      requestCount += call.kind() == ClientCall.Kind.LONG_POLL || call.isCold ? 0 : sign;
     }
   }
 
@@ -78,6 +79,7 @@ public final class AdmissionControl {
   private final Load readLoad = new Load();
   private long lastSessionId;
   private int activeSessionCount;
+  private int coldCallCount;
   private @Nullable String unavailableDetail;
   private long lastSampleNanos;
   private long sampleIndex;
@@ -114,7 +116,8 @@ public final class AdmissionControl {
             "gateway_commit_latency",
             "From the admission of a commit attempt to its reply");
     metrics.setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> load.sizeBytes);
-    metrics.setGauge("gateway_in_flight_requests", "Admitted requests", () -> load.requestCount);
+    metrics.setGauge(
+        "gateway_in_flight_requests", "Admitted requests", () -> load.requestCount + coldCallCount);
     metrics.setGauge("gateway_connections", "Client connections", sessions::size);
     metrics.setGauge(
         "gateway_client_waiting_requests", "Transactions that wait in clients", () -> waitingCount);
@@ -213,7 +216,7 @@ public final class AdmissionControl {
   }
 
   public boolean hasRequestsInFlight() {
-    return load.requestCount > 0;
+    return load.requestCount + coldCallCount > 0;
   }
 
   /** Returns whether a queue has recently exceeded the latency target, refused or not. */
@@ -305,10 +308,18 @@ public final class AdmissionControl {
     return null;
   }
 
+  /** For the concurrency limit {@code call} completes now, whatever its reply will be. */
+  void excludeColdCall(ClientCall call) {
+    addLoad(call, -1);
+    call.isCold = true;
+    addLoad(call, 1);
+    concurrency.recordCompletion();
+  }
+
   void finishCall(ClientCall call, ClientMessage reply) {
     addLoad(call, -1);
     sendChangedWeights(call.session());
-    if (call.kind() == ClientCall.Kind.LONG_POLL) {
+    if (call.kind() == ClientCall.Kind.LONG_POLL || call.isCold) {
       return;
     }
     if (call.kind() != ClientCall.Kind.COMMIT
@@ -374,6 +385,7 @@ public final class AdmissionControl {
     activeSessionCount -= session.load.requestCount > 0 ? 1 : 0;
     session.load.addCall(call, sign);
     load.addCall(call, sign);
+    coldCallCount += call.isCold ? sign : 0;
     activeSessionCount += session.load.requestCount > 0 ? 1 : 0;
     if (call.kind() != ClientCall.Kind.COMMIT) {
       session.readLoad.addCall(call, sign);

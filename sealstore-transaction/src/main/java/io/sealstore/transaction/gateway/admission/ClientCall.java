@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyReply;
+import io.sealstore.protocol.message.ClientMessage.ColdNotice;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.FeedReply;
@@ -43,6 +44,9 @@ public final class ClientCall implements Consumer<ClientMessage> {
   /** Assigned by {@link CommitCopies}. */
   long commitSequence;
 
+  /** Whether it has waited for an evicted partition. Assigned by {@link AdmissionControl}. */
+  boolean isCold;
+
   private final AdmissionControl admission;
   private final ClientSession session;
   private final Kind kind;
@@ -57,6 +61,8 @@ public final class ClientCall implements Consumer<ClientMessage> {
   /** If not null, this is one step of the request, and its reply goes there. */
   private @Nullable Consumer<ClientMessage> replyHandler;
 
+  private ClientCall admittedCall = this;
+  private boolean isFinished;
   private long deadlineNanos = Long.MAX_VALUE;
 
   private final @Nullable String traceId;
@@ -137,7 +143,19 @@ public final class ClientCall implements Consumer<ClientMessage> {
     var step = new ClientCall(admission, session, kind, requestId, sizeBytes, null, null);
     step.deadlineNanos = deadlineNanos;
     step.replyHandler = onReply;
+    step.admittedCall = admittedCall;
     return step;
+  }
+
+  /** Takes a reader's {@link ColdNotice}, which can follow the refusal of another shard. */
+  public void handleColdNotice() {
+    if (!admittedCall.isFinished && !admittedCall.isCold && kind != Kind.LONG_POLL) {
+      admission.excludeColdCall(admittedCall);
+      session.client.send(new ColdNotice(requestId));
+      if (kind == Kind.READ) {
+        session.releaseRead();
+      }
+    }
   }
 
   /** Returns whether the client no longer waits for the reply. */
@@ -206,6 +224,7 @@ public final class ClientCall implements Consumer<ClientMessage> {
       replyHandler.accept(reply);
       return;
     }
+    isFinished = true;
     if (measurement != null) {
       measurement.recordEnd();
     }
@@ -219,7 +238,7 @@ public final class ClientCall implements Consumer<ClientMessage> {
     }
     admission.finishCall(this, reply);
     if (kind == Kind.READ) {
-      session.finishRead(reply);
+      session.finishRead(this, reply);
     } else {
       session.client.send(reply);
     }

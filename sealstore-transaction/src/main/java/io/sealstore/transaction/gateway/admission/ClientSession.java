@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * One client connection. A small read can have a large reply, so the session starts only as many
  * reads as the sizes of its recent replies allow. The others wait here and not at a reader, whose
  * connection all clients share. One that has waited for a loss timeout is refused, because its
- * client has left or has sent it again.
+ * client has left or has sent it again. A read that waits for an evicted partition leaves the
+ * window.
  */
 public final class ClientSession {
   /** A client with more unread replies gets no further ones. */
@@ -126,10 +127,12 @@ public final class ClientSession {
   }
 
   /** Sends the reply to a call of {@link #startRead}. */
-  void finishRead(ClientMessage reply) {
+  void finishRead(ClientCall call, ClientMessage reply) {
     long queuedBytes = client.getQueuedBytes();
-    client.send(reply);
-    if (!(reply instanceof Refusal)) {
+    // No window has bounded the reply to a cold read.
+    boolean isDropped = call.isCold && queuedBytes > MAX_QUEUED_REPLY_BYTES;
+    client.send(isDropped ? AdmissionControl.createRefusal(call.requestId()) : reply);
+    if (!isDropped && !(reply instanceof Refusal)) {
       long replyBytes = Math.max(0, client.getQueuedBytes() - queuedBytes);
       meanReplyBytes += (replyBytes - meanReplyBytes) / REPLY_SIZE_SAMPLES;
     }
@@ -137,6 +140,13 @@ public final class ClientSession {
       detectOutage(
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.UNAVAILABLE);
     }
+    if (!call.isCold) {
+      releaseRead();
+    }
+  }
+
+  /** Takes one read out of the window. */
+  void releaseRead() {
     activeReadCount--;
     // A read can finish within its start, and a recursion would be as deep as the queue.
     if (!isStartingReads) {

@@ -70,7 +70,7 @@ final class CommitReplier implements PendingCommit.OutcomeHandler {
     List<Key> readKeys = new ArrayList<>(writtenKeys);
     readKeys.removeIf(isRead.negate());
     router.routeRead(
-        new ReadRouter.ReadOptions(call.session().id, submission.priority()),
+        new ReadRouter.ReadOptions(call, submission.priority()),
         createSelector(record.snapshot(), outcome, isFromLog),
         readKeys,
         reply -> {

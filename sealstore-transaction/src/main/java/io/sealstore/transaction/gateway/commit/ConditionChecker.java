@@ -144,7 +144,7 @@ final class ConditionChecker {
         minimumPosition = Math.max(minimumPosition, freshPosition);
       }
       router.routeComparison(
-          new ReadRouter.ReadOptions(call.session().id, request.priority()),
+          new ReadRouter.ReadOptions(call, request.priority()),
           new SnapshotSelector(mode, minimumPosition, preferredPosition)
               .withAttempt(freshMillis, request.contention().reservationId()),
           request.conditions(),

@@ -168,7 +168,7 @@ final class FeedPositions {
   private void readKeys(
       ClientCall call, Priority priority, List<Key> keys, Consumer<ReadReply> onRead) {
     router.routeRead(
-        new ReadRouter.ReadOptions(call.session().id, priority),
+        new ReadRouter.ReadOptions(call, priority),
         FRESH,
         keys,
         message -> {

@@ -52,7 +52,7 @@ final class KeyCloser {
 
   void closeKey() {
     router.routeRead(
-        new ReadRouter.ReadOptions(call.session().id, request.priority()),
+        new ReadRouter.ReadOptions(call, request.priority()),
         FRESH,
         List.of(recordKey),
         this::handleRead);

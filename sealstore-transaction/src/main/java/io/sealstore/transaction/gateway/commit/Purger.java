@@ -102,7 +102,7 @@ final class Purger {
 
     void readKeys(List<Key> keys, SnapshotSelector selector) {
       router.routeRead(
-          new ReadRouter.ReadOptions(call.session().id, priority),
+          new ReadRouter.ReadOptions(call, priority),
           selector,
           keys,
           reply -> {

@@ -21,15 +21,25 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Validity;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.gateway.admission.ClientCall;
 import io.sealstore.transaction.gateway.admission.RequestStage;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the snapshot of a request, then sends it to the readers of its shards. */
 public final class ReadRouter {
   /** Who reads. */
-  public record ReadOptions(long sessionId, Priority priority) {}
+  public record ReadOptions(long sessionId, Priority priority, @Nullable ClientCall call) {
+    public ReadOptions(long sessionId, Priority priority) {
+      this(sessionId, priority, /* call= */ null);
+    }
+
+    public ReadOptions(ClientCall call, Priority priority) {
+      this(call.session().id, priority, call);
+    }
+  }
 
   public static final Refusal BARRIER_TIMEOUT =
       new Refusal(

@@ -3,7 +3,9 @@ package io.sealstore.transaction.gateway.read;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ReaderMessage;
+import io.sealstore.transaction.gateway.admission.ClientCall;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request in flight to a reader, whose fields belong to {@link ReaderCalls}. A read extends
@@ -21,4 +23,7 @@ abstract class ReaderCall {
 
   /** Takes the only reply of the call, which can be a refusal. */
   abstract void handleReply(ClientMessage reply);
+
+  /** Returns the admitted request that waits for this call, if there is one. */
+  abstract @Nullable ClientCall findClientCall();
 }

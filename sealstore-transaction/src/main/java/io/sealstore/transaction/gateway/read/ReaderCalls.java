@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway.read;
 import io.sealstore.log.SequenceMap;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ColdNotice;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -18,9 +19,11 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
+import io.sealstore.transaction.gateway.admission.ClientCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests in flight to readers. A request moves to another replica if its reader fails, stays
@@ -63,6 +66,7 @@ public final class ReaderCalls {
     environment.addMessageHandler(
         VerdictReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(Refusal.class, this::handleRefusal);
+    environment.addMessageHandler(ColdNotice.class, (_, notice) -> handleColdNotice(notice));
     environment.scheduleRepeatedly(Timing.TICK_NANOS, this::checkCalls);
   }
 
@@ -93,6 +97,11 @@ public final class ReaderCalls {
       @Override
       void handleReply(ClientMessage reply) {
         onReply.accept(reply);
+      }
+
+      @Override
+      @Nullable ClientCall findClientCall() {
+        return onReply instanceof ClientCall call ? call : null;
       }
     };
   }
@@ -135,6 +144,14 @@ public final class ReaderCalls {
       return;
     }
     handleReply(sender, reply, reply.snapshot());
+  }
+
+  private void handleColdNotice(ColdNotice notice) {
+    ReaderCall call = calls.get(notice.requestId());
+    ClientCall clientCall = call == null ? null : call.findClientCall();
+    if (clientCall != null) {
+      clientCall.handleColdNotice();
+    }
   }
 
   private void handleRefusal(Peer sender, Refusal refusal) {

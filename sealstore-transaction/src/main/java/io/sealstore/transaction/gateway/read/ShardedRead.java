@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.ReaderMessage;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import io.sealstore.transaction.gateway.admission.ClientCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,6 +59,11 @@ abstract class ShardedRead<T> extends SnapshotRead {
     } else {
       selectCommonSnapshot(selector);
     }
+  }
+
+  @Override
+  final @Nullable ClientCall findClientCall() {
+    return options.call();
   }
 
   private int findCommonShard() {
@@ -130,6 +136,11 @@ abstract class ShardedRead<T> extends SnapshotRead {
     void handleReply(ClientMessage shardReply) {
       reply = shardReply;
       split.addReply(this);
+    }
+
+    @Override
+    @Nullable ClientCall findClientCall() {
+      return options.call();
     }
   }
 

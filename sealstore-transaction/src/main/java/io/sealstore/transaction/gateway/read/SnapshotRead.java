@@ -13,8 +13,10 @@ import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Validity;
+import io.sealstore.transaction.gateway.admission.ClientCall;
 import io.sealstore.transaction.gateway.admission.RequestStage;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One read at a snapshot that follows its barrier (rule 7), and in which it meets no overdue record
@@ -100,6 +102,11 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
                     refusal.reason() == Refusal.Reason.DISK_FULL
                         ? result
                         : refusal.withPassedMillis(passedMillis)));
+  }
+
+  @Override
+  @Nullable ClientCall findClientCall() {
+    return onReply instanceof ClientCall call ? call : null;
   }
 
   /** Reads at or after the barrier, or at any snapshot if that has not answered yet. */

@@ -8,16 +8,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.ColdNotice;
 import io.sealstore.protocol.message.ClientMessage.Overload;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.gateway.RecordingPeer;
 import io.sealstore.transaction.gateway.admission.ClientCall.Kind;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.AutoClose;
@@ -92,6 +98,25 @@ class AdmissionControlTest {
   private long readerRefusalCount;
   private long completionCount;
   private long maxDelayMillis;
+
+  @Test
+  void boundsUnreadRepliesToColdReads() {
+    var client = new RecordingPeer();
+    ClientSession session = admission.getSession(client);
+    List<ClientCall> calls = new ArrayList<>();
+    for (int requestId = 0; requestId < 100; requestId++) {
+      calls.add(admission.admitRequest(session, Kind.READ, requestId, NORMAL, false, 0));
+    }
+    calls.forEach(call -> session.startRead(call, call::handleColdNotice));
+    assertThat(client.messages).hasSize(100).hasOnlyElementsOfType(ColdNotice.class);
+
+    client.messageBytes = 1 << 20;
+    calls.forEach(call -> call.sendReply(new ReadReply(0, 1, List.of(), ReadTime.NONE)));
+
+    assertThat(client.messages).filteredOn(ReadReply.class::isInstance).hasSize(9);
+    assertThat(client.messages).filteredOn(Refusal.class::isInstance).hasSize(91);
+    assertThat(admission.hasRequestsInFlight()).isFalse();
+  }
 
   @Test
   void keepsThroughputAndDelayAtFourTimesCapacity() {
