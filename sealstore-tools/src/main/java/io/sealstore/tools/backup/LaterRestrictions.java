@@ -41,7 +41,8 @@ record LaterRestrictions(Map<String, IdentityRule> rulesByName, Progress progres
     ClusterSettings restricted = original;
     for (Map.Entry<String, IdentityRule> later : rulesByName.entrySet()) {
       if (later.getValue().isNarrowerThan(original.getRule(later.getKey()))) {
-        restricted = restricted.updateRule(later.getKey(), _ -> later.getValue());
+        restricted =
+            restricted.updateRule(later.getKey(), rule -> rule.intersectAccess(later.getValue()));
       }
     }
     if (restricted.equals(original)) {

@@ -3,9 +3,11 @@ package io.sealstore.transport.security;
 import static io.sealstore.transport.security.TablePattern.ALL_TABLES;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * What the cluster's settings say about one client identity. They never raise the access of its
@@ -56,6 +58,24 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants, long r
                         .includes(grant.getValue())));
   }
 
+  /** Returns the rule with this rate that permits only what both rules permit. */
+  public IdentityRule intersectAccess(IdentityRule other) {
+    Map<String, Access> commonGrants = new HashMap<>();
+    BinaryOperator<Access> lower = BinaryOperator.minBy(Comparator.naturalOrder());
+    BinaryOperator<Access> higher = BinaryOperator.maxBy(Comparator.naturalOrder());
+    for (Map.Entry<String, Access> own : grants.entrySet()) {
+      other.grants.forEach((pattern, access) -> {
+        Access commonAccess = lower.apply(access, own.getValue());
+        if (coversPattern(pattern, own.getKey())) {
+          commonGrants.merge(own.getKey(), commonAccess, higher);
+        } else if (coversPattern(own.getKey(), pattern)) {
+          commonGrants.merge(pattern, commonAccess, higher);
+        }
+      });
+    }
+    return new IdentityRule(isRevoked || other.isRevoked, commonGrants, requestsPerSecond);
+  }
+
   /** The first grant ends the access to all other tables. */
   public IdentityRule addGrant(String pattern, Access access) {
     if (isRevoked) {
@@ -89,6 +109,11 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants, long r
 
   public IdentityRule withRequestRate(long newRequestsPerSecond) {
     return new IdentityRule(isRevoked, grants, newRequestsPerSecond);
+  }
+
+  private static boolean coversPattern(String outer, String inner) {
+    return outer.equals(inner)
+        || (outer.endsWith(ALL_TABLES) && inner.startsWith(outer.substring(0, outer.length() - 1)));
   }
 
   private static void checkGrant(String pattern, Access access) {

@@ -21,6 +21,23 @@ class IdentityRuleTest {
   }
 
   @Test
+  void intersectsOverlappingPatternsWithLowerAccess() {
+    IdentityRule reader = IdentityRule.UNLIMITED.addGrant("seat", Access.READ_ONLY);
+    IdentityRule wider = IdentityRule.UNLIMITED.addGrant("*", Access.READ_WRITE);
+    IdentityRule prefixes =
+        IdentityRule.UNLIMITED.addGrant("se*", Access.READ_ONLY).addGrant("pay", Access.READ_WRITE);
+
+    assertThat(reader.intersectAccess(wider.withRequestRate(5))).isEqualTo(reader);
+    assertThat(WRITER.intersectAccess(prefixes)).isEqualTo(reader);
+    assertThat(wider.intersectAccess(prefixes)).isEqualTo(prefixes);
+    assertThat(IdentityRule.UNLIMITED.intersectAccess(prefixes)).isEqualTo(prefixes);
+    assertThat(WRITER.intersectAccess(WRITER.revokeAccess())).isEqualTo(WRITER.revokeAccess());
+    assertThat(WRITER.revokeAccess().intersectAccess(wider)).isEqualTo(WRITER.revokeAccess());
+    assertThat(WRITER.intersectAccess(wider.removeGrant("*").addGrant("seats", Access.READ_WRITE)))
+        .isEqualTo(WRITER.removeGrant("seat"));
+  }
+
+  @Test
   void grantRevivesRevokedKeyOnlyAfterReinstatement() {
     IdentityRule revoked = WRITER.revokeAccess();
 
