@@ -11,7 +11,7 @@ Each command was checked for a kill, a pause that outlasts its repeat, and a tim
 |---|---|---|---|---|
 | `table drop` | The table's revision, then the version of the settings | Exit 3; `table list` names it | **Fixed:** deletes nothing | Run |
 | `access grant`, `revoke`, `quota`, `table quota` | The revision of the identity or pattern | Exit 3 with the id of its one commit | **Fixed:** fails if another has changed it | Run |
-| `restore` | The value of its fence | `status` shows it; a repeat takes over | **Fixed** for `--for-restore`. It can still send [one request](../bugs/backup/restore-replaced-restore-trims-live-log.md) for a checkpoint, a gap or the log time. | Run |
+| `restore` | The value of its fence | `status` shows it; a repeat takes over | **Fixed,** also for [its requests](../bugs/backup/restore-replaced-restore-trims-live-log.md) for a checkpoint, a gap and the log time | Run |
 | `import` | Conflicts on each batch's keys, and the first batch's log | Exit 3 | Writes its remaining input, as any running writer does. **Fixed** across a restore or failover. | Run |
 | `put`, `delete` | One transaction | Exit 3 with its id | Commits at most once | Run |
 | `declare-lost` | The epoch, and the incarnations of its nodes | **Now** exit 3; it holds until the epoch ends | **Fixed:** fails if a node has rejoined | Run |

@@ -13,11 +13,15 @@ The failure now says "another restore has replaced this one".
 The search for the same mistake found that a takeover ended a running restore before it had read its own backup, which might be damaged. It now replays that backup first.
 Taking over within the first pass would save the replay, but would hold two shards in memory.
 
-**What remains.** A process that is suspended exactly between a check and its request, for the whole of another restore, still sends that one request. It equals a `sealstore checkpoint`,
-or a gap if its backup's log was ahead of the calendar. Only a fence in the layout servers and readers would exclude that, which is a protocol change for an effect that subscribers must handle anyway.
-A later design, not built, had each request name the epoch that preceded its check, since the replacing restore's gap starts a higher one. It changes four messages, and only moves the window:
-a reader that is suspended instead of the command still accepts the request under its former layout. Replay itself would have to decide these entries.
+**Second fix,** by a developer (a model). A process that was suspended between a check and its request still sent that request, and a suspended reader still appended it. So the receiver's check cannot decide either.
+
+| Step | Decided by |
+|---|---|
+| The gap | Paxos. The request names an epoch that the command read before a fenced commit, and applies only to its successor. A later takeover ends that epoch with its own gap. |
+| The checkpoint, the reset and the import of log time | Replay. The entry holds the fence's value, which never returns. |
+
+A late gap can still apply before the takeover has its own, behind the fence, where no client sees it. Both rules need cluster version 6, which every new cluster has.
 
 **Cost.** A takeover replays its backup twice.
 
-**Tests.** `InterruptedRestoreTest.replacedRestoreLeavesLogOfServingCluster` and `damagedBackupDoesNotEndRunningRestore`.
+**Tests.** `InterruptedRestoreTest.replacedRestoreLeavesLogOfServingCluster` and `damagedBackupDoesNotEndRunningRestore`. In `RestoreScenarioTest`, `ignoresLateGapOfReplacedRestore`, `trimsOnlyForRestoreThatHoldsFence` and `ignoresLogTimeOfReplacedRestore`. `LogTimeReplayTest.changesLogTimeOnlyForRestoreThatHoldsFence`. `restore_takeover_model.pml` has three mutants for it.

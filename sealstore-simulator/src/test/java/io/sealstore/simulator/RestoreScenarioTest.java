@@ -18,15 +18,22 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.client.internal.transaction.PrintableIds;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.ImportTimeRequest;
+import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.transaction.format.TimeHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +42,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +56,7 @@ class RestoreScenarioTest {
   private static final long START_OFFSET = 3000;
   private static final long BASE_POSITION = Position.getSnapshotAt(START_OFFSET - 1);
   private static final Position OLD_POSITION = new Position(Position.getSnapshotAt(5));
+  private static final long REPLACED_FENCE = -7;
   private static final Key SEAT = Key.of("seat", "1");
   private static final Key LATER_SEAT = Key.of("seat", "2");
   private static final TransactionOptions OPTIONS =
@@ -148,6 +158,56 @@ class RestoreScenarioTest {
   }
 
   @Test
+  void ignoresLateGapOfReplacedRestore() {
+    long epoch = cluster.getLayout().epoch();
+    cluster.waitForResult(setFence(beginRestore()));
+    finishRestore();
+
+    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
+      cluster
+          .getOperator()
+          .sendRequest(server.getId(), id -> new AdvanceRequest(id, 2 * START_OFFSET, epoch));
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getLayout().startOffset()).isEqualTo(START_OFFSET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trimsOnlyForRestoreThatHoldsFence(boolean isReplacementFinished) {
+    cluster.waitForResult(setFence(beginRestore()));
+    LongSupplier trimOffset =
+        () -> cluster.getReplicas(0).getFirst().getHealth().storage().trimOffset();
+    sendToReader(id -> new CheckpointRequest(id, -BASE_POSITION));
+    long restoreTrimOffset = trimOffset.getAsLong();
+    assertThat(restoreTrimOffset).isGreaterThan(START_OFFSET);
+    restoreSeat(SEAT);
+    if (isReplacementFinished) {
+      finishRestore();
+    }
+
+    MessageRule failures = cluster.holdMessages(AdminFailure.class);
+    sendToReader(id -> new CheckpointRequest(id, REPLACED_FENCE));
+
+    assertThat(trimOffset.getAsLong()).isEqualTo(restoreTrimOffset);
+    assertThat(failures.getHeldMessages()).hasSize(1);
+  }
+
+  @Test
+  void ignoresLogTimeOfReplacedRestore() {
+    cluster.waitForResult(setFence(beginRestore()));
+    LongSupplier logMillis = () -> cluster.getNode("reader-0").getHealth().reader().logTimeMillis();
+    long aheadMillis = logMillis.getAsLong() + Duration.ofDays(1).toMillis();
+    byte[] timeState =
+        RecordCodec.encode(new TimeHistory(aheadMillis, List.of(), new long[0], new long[0]));
+
+    sendToReader(id -> new ImportTimeRequest(id, timeState, REPLACED_FENCE));
+
+    assertThat(logMillis.getAsLong()).isLessThan(aheadMillis);
+  }
+
+  @Test
   void doesNotBeginAfterAnAcknowledgedWrite() {
     AsyncTransaction fence = beginRestore();
     cluster.waitForResult(commitWrites(client, writes -> writes.delete(SEAT)));
@@ -190,6 +250,11 @@ class RestoreScenarioTest {
               List.of(),
               writer);
     };
+  }
+
+  private void sendToReader(LongFunction<Message> requestFactory) {
+    cluster.getOperator().sendRequest("reader-0", requestFactory);
+    cluster.runFor(Duration.ofSeconds(5));
   }
 
   private AsyncTransaction beginRestore() {

@@ -11,6 +11,7 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.Transaction;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.RestoreAdmin;
 import io.sealstore.tools.backup.BackupReplay;
 import io.sealstore.tools.backup.BackupSeries;
 import io.sealstore.tools.backup.Restore;
@@ -74,7 +75,8 @@ class InterruptedRestoreTest {
       earlier.requireFence(FENCE_VALUE);
       // The other backup's log was decades ahead of the calendar.
       long startOffset = 3L << 45;
-      admin.advanceOffsets(startOffset, ProcessCluster.TIMEOUT);
+      new RestoreAdmin(admin, ProcessCluster.TIMEOUT)
+          .advanceOffsets(startOffset, earlier::checkFence);
       earlier.changeFence(-Position.getSnapshotAt(startOffset - 1));
       earlier.addRecord(new BulkRecord(SEAT, new byte[2]));
       earlier.addRecord(new BulkRecord(other, new byte[2], /* expiryMillis= */ 1));

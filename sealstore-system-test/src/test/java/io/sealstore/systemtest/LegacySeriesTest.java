@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.RestoreAdmin;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -41,7 +42,7 @@ class LegacySeriesTest {
     Files.move(directory.resolve("backup"), series.resolve("generation-000000001"));
     if (hasRestoredOffsets) {
       try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()))) {
-        admin.advanceOffsets(RESTORED_OFFSET, ProcessCluster.TIMEOUT);
+        new RestoreAdmin(admin, ProcessCluster.TIMEOUT).advanceOffsets(RESTORED_OFFSET, () -> {});
       }
     }
     trimLog();

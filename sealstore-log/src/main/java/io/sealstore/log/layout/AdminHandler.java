@@ -125,7 +125,7 @@ final class AdminHandler {
   }
 
   AdminMessage handleAdvance(AdvanceRequest request) {
-    cluster.getAmendments().advanceStartOffset(request.minStartOffset());
+    cluster.getAmendments().advanceStartOffset(cluster.getLayout(), request);
     return new AdminSuccess(request.requestId());
   }
 

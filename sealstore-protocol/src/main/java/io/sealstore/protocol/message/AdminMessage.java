@@ -222,9 +222,15 @@ public sealed interface AdminMessage extends Message {
   /**
    * Asks a layout server for an epoch that starts at or above {@code minStartOffset} (rule 12).
    * Send it to every node with the layout role, until the layout shows such an epoch.
+   *
+   * @param epoch only its successor gets the gap, unless it is {@link #ANY_EPOCH}
    */
   @WireId(216)
-  record AdvanceRequest(long requestId, long minStartOffset) implements AdminMessage {
+  record AdvanceRequest(
+      long requestId, long minStartOffset, @Since(value = 6, isIgnorable = true) long epoch)
+      implements AdminMessage {
+    public static final long ANY_EPOCH = 0;
+
     /**
      * Replay stores a position in 60 bits, and half of those positions stay available for entries.
      */
@@ -232,6 +238,10 @@ public sealed interface AdminMessage extends Message {
 
     public AdvanceRequest {
       Limits.checkLimit("minStartOffset", minStartOffset, MAX_START_OFFSET);
+    }
+
+    public AdvanceRequest(long requestId, long minStartOffset) {
+      this(requestId, minStartOffset, ANY_EPOCH);
     }
   }
 
@@ -254,9 +264,18 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
-  /** Asks any one reader to have every shard checkpointed now and the log trimmed. */
+  /**
+   * Asks any one reader to have every shard checkpointed now and the log trimmed.
+   *
+   * @param fenceValue if negative, replay ignores the request under any other restore fence
+   */
   @WireId(200)
-  record CheckpointRequest(long requestId) implements AdminMessage {}
+  record CheckpointRequest(long requestId, @Since(value = 6, isIgnorable = true) long fenceValue)
+      implements AdminMessage {
+    public CheckpointRequest(long requestId) {
+      this(requestId, /* fenceValue= */ 0);
+    }
+  }
 
   /**
    * Every named storage node has trimmed below {@code trimOffset}. That is past the entry at {@code
@@ -290,9 +309,19 @@ public sealed interface AdminMessage extends Message {
   /**
    * Asks any one reader to lower log time to the clocks if it is ahead of them (rule 13). Records
    * that would expire within {@code expireWithinMillis} of the old log time then expire too.
+   *
+   * @param fenceValue as in a {@link CheckpointRequest}
    */
   @WireId(204)
-  record ResetTimeRequest(long requestId, long expireWithinMillis) implements AdminMessage {}
+  record ResetTimeRequest(
+      long requestId,
+      long expireWithinMillis,
+      @Since(value = 6, isIgnorable = true) long fenceValue)
+      implements AdminMessage {
+    public ResetTimeRequest(long requestId, long expireWithinMillis) {
+      this(requestId, expireWithinMillis, /* fenceValue= */ 0);
+    }
+  }
 
   /** Log time before the request, and the bounds of the clocks. A reset has been replayed. */
   @WireId(205)
@@ -300,9 +329,15 @@ public sealed interface AdminMessage extends Message {
       long requestId, boolean isReset, long logMillis, long passedMillis, long upperMillis)
       implements AdminMessage {}
 
-  /** Asks any one reader to add the log time of a backup during its restore (rule 13). */
+  /**
+   * Asks any one reader to add the log time of a backup during its restore (rule 13).
+   *
+   * @param fenceValue as in a {@link CheckpointRequest}
+   */
   @WireId(206)
-  record ImportTimeRequest(long requestId, byte[] timeState) implements AdminMessage {}
+  record ImportTimeRequest(
+      long requestId, byte[] timeState, @Since(value = 6, isIgnorable = true) long fenceValue)
+      implements AdminMessage {}
 
   /** Asks the sequencer for the keys that caused the most refusals recently. */
   @WireId(202)

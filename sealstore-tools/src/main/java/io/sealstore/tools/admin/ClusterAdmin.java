@@ -16,7 +16,6 @@ import io.sealstore.protocol.log.LogHistory;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AcceptLossRequest;
-import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
@@ -297,20 +296,6 @@ public final class ClusterAdmin implements AutoCloseable {
                 : Optional.of("node=" + nodeId + " is warming up"))
         .exceptionally(failure -> Optional.of(describeFailure(failure)))
         .join();
-  }
-
-  /** Returns when the running epoch starts at or above {@code minStartOffset}. */
-  public void advanceOffsets(long minStartOffset, Duration timeout)
-      throws IOException, InterruptedException {
-    waitForStatus(
-        timeout,
-        status -> {
-          if (status.layout().startOffset() >= minStartOffset) {
-            return Optional.empty();
-          }
-          sendToLayoutNodes(id -> new AdvanceRequest(id, minStartOffset));
-          return Optional.of("no epoch starts at minStartOffset=" + minStartOffset);
-        });
   }
 
   /** Returns the first status for which {@code findPendingReason} is empty. */

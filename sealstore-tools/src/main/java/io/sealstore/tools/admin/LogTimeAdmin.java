@@ -1,8 +1,6 @@
 package io.sealstore.tools.admin;
 
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
-import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
-import io.sealstore.protocol.message.AdminMessage.ImportTimeRequest;
 import io.sealstore.protocol.message.AdminMessage.ResetTimeReply;
 import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
 import io.sealstore.protocol.message.Message;
@@ -33,15 +31,7 @@ public final class LogTimeAdmin {
     return sendToReader(id -> new ResetTimeRequest(id, expireWithinMillis), ResetTimeReply.class);
   }
 
-  /** Continues the log time of a backup. The fence of its restore must be set. */
-  public void importTimeState(byte[] timeState) throws IOException, InterruptedException {
-    // An incomplete restore of another backup may have left a log time that is ahead.
-    var _ = resetTime(Duration.ZERO);
-    var _ = sendToReader(id -> new ImportTimeRequest(id, timeState), AdminSuccess.class);
-  }
-
-  private <R extends Message> R sendToReader(
-      LongFunction<Message> requestFactory, Class<R> replyType)
+  <R extends Message> R sendToReader(LongFunction<Message> requestFactory, Class<R> replyType)
       throws IOException, InterruptedException {
     List<R> replies = new ArrayList<>();
     Polling.waitForChange(

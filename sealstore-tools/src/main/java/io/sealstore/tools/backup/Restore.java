@@ -7,7 +7,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.tools.admin.ClusterAdmin;
-import io.sealstore.tools.admin.LogTimeAdmin;
+import io.sealstore.tools.admin.RestoreAdmin;
 import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
 import io.sealstore.tools.bulk.Progress;
@@ -98,9 +98,11 @@ public final class Restore {
                   writer.requireFence(RestoreStart.setAwaitedFence(client, awaitedId));
                 }
                 watcher.releaseLease();
-                advanceOffsets(admin, writer, startOffset);
-                lastWritePosition.set(writer.changeFence(-basePosition).value());
-                new LogTimeAdmin(admin, ADMIN_TIMEOUT).importTimeState(replay.getTimeState());
+                startLog(
+                    new RestoreAdmin(admin, ADMIN_TIMEOUT),
+                    writer,
+                    startOffset,
+                    replay.getTimeState());
               }
               writeRecords(store.openCursor(buckets), writer);
             });
@@ -129,18 +131,14 @@ public final class Restore {
         Position.getOffset(point.highestPosition()));
   }
 
-  /**
-   * Administrative requests carry no fence, so a check precedes each. A restore that takes over
-   * after the first check chooses its own offset at a later time.
-   */
-  private void advanceOffsets(ClusterAdmin admin, BulkWriter writer, long startOffset)
+  private void startLog(RestoreAdmin admin, BulkWriter writer, long startOffset, byte[] timeState)
       throws IOException, InterruptedException {
-    writer.checkFence();
-    admin.advanceOffsets(startOffset, ADMIN_TIMEOUT);
-    writer.checkFence();
+    admin.advanceOffsets(startOffset, writer::checkFence);
     // Trims the gap, which takes no time while the cluster is empty.
-    var _ = admin.runCheckpoint(ADMIN_TIMEOUT);
+    admin.trimLog(writer.getFenceValue());
     basePosition = Position.getSnapshotAt(startOffset - 1);
+    lastWritePosition.set(writer.changeFence(-basePosition).value());
+    admin.importTimeState(timeState, writer.getFenceValue());
   }
 
   private void writeSettings(LaterRestrictions restrictions, BulkWriter writer) {

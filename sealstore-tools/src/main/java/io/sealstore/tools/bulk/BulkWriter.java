@@ -96,6 +96,10 @@ public final class BulkWriter implements AutoCloseable {
     fenceValue = value;
   }
 
+  public long getFenceValue() {
+    return fenceValue;
+  }
+
   /** Commits the added records, and then sets the fence unless it is another restore's. */
   public Position changeFence(long newValue) {
     finishWrites();

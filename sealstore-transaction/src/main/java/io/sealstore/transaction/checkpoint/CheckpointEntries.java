@@ -7,6 +7,7 @@ import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.replay.Replayer;
 import java.nio.ByteBuffer;
 
 /**
@@ -89,8 +90,17 @@ public final class CheckpointEntries {
     return new TagRange(getRecordTag(buckets.from()), getRecordTag(buckets.to()));
   }
 
-  static byte[] encodeRequest() {
-    return EntryKind.CHECKPOINT_REQUEST.allocateEntry(0, 0).array();
+  /** Unless {@code fenceValue} is 0, the request counts only under that restore fence. */
+  static byte[] encodeRequest(long fenceValue) {
+    return fenceValue == 0
+        ? EntryKind.CHECKPOINT_REQUEST.allocateEntry(0, 0).array()
+        : EntryKind.CHECKPOINT_REQUEST.allocateEntry(Long.BYTES, 0).putLong(fenceValue).array();
+  }
+
+  /** Returns whether the request {@code entry}, which {@code replayer} has reached, counts. */
+  public static boolean isRequestInEffect(byte[] entry, Replayer replayer) {
+    ByteBuffer body = EntryKind.CHECKPOINT_REQUEST.getHeaderBody(entry);
+    return body.remaining() < Long.BYTES || replayer.matchesFence(body.getLong());
   }
 
   static byte[] encodeManifest(FileManifest manifest) {

@@ -10,6 +10,8 @@ import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,12 +28,14 @@ final class CheckpointRequests {
   private static final class PendingRequest {
     private final Peer sender;
     private final long requestId;
+    private final long fenceValue;
     private boolean isAppendStarted;
 
     /** The offset of the request's released entry, or 0. */
     private long offset;
 
-    PendingRequest(Peer sender, long requestId) {
+    PendingRequest(Peer sender, long requestId, long fenceValue) {
+      this.fenceValue = fenceValue;
       this.sender = sender;
       this.requestId = requestId;
     }
@@ -68,7 +72,7 @@ final class CheckpointRequests {
   }
 
   /** Advances the requests. The reader must be replaying the log. */
-  void checkRequests(long appliedOffset, LogTrimmer trimmer) {
+  void checkRequests(long appliedOffset, LogTrimmer trimmer, Replayer replayer) {
     appender.recordAppliedOffset(appliedOffset);
     if (requests.isEmpty() || !context.layouts().getLayout().isBootstrapped()) {
       return;
@@ -76,7 +80,13 @@ final class CheckpointRequests {
     long trimOffset = pollTrimOffset();
     for (PendingRequest request : List.copyOf(requests)) {
       VerdictArchive.FeedHold hold = trimmer.findHold(request.offset);
-      if (request.offset > 0 && trimOffset >= Math.min(request.offset + 1, hold.offset())) {
+      if (request.offset > 0
+          && request.offset <= appliedOffset
+          && !replayer.matchesFence(request.fenceValue)) {
+        requests.remove(request);
+        request.sender.send(
+            new AdminFailure(request.requestId, "another restore has replaced this one"));
+      } else if (request.offset > 0 && trimOffset >= Math.min(request.offset + 1, hold.offset())) {
         requests.remove(request);
         request.sender.send(
             new CheckpointReply(
@@ -87,7 +97,9 @@ final class CheckpointRequests {
       } else if (!request.isAppendStarted && appender.getPendingCount() < MAX_REQUEST_COUNT) {
         request.isAppendStarted = true;
         appender.startAppend(
-            CheckpointEntries.encodeRequest(), (_, offset) -> request.offset = offset);
+            CheckpointEntries.encodeRequest(
+                RestoreFence.selectEntryFence(context.layouts().getLayout(), request.fenceValue)),
+            (_, offset) -> request.offset = offset);
       }
     }
   }
@@ -97,7 +109,7 @@ final class CheckpointRequests {
       String detail = "pendingCheckpointRequests=" + MAX_REQUEST_COUNT + " is the limit";
       sender.send(new AdminFailure(request.requestId(), detail));
     } else {
-      requests.add(new PendingRequest(sender, request.requestId()));
+      requests.add(new PendingRequest(sender, request.requestId(), request.fenceValue()));
     }
   }
 

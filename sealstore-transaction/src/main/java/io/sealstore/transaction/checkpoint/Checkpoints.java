@@ -274,8 +274,10 @@ public final class Checkpoints implements PartitionSource {
       }
       case CHECKPOINT_REQUEST -> {
         requests.handleEntry(epoch, offset);
-        scheduler.handleRequest(offset);
-        trimmer.handleRequest(offset);
+        if (CheckpointEntries.isRequestInEffect(entry, getState().replayer())) {
+          scheduler.handleRequest(offset);
+          trimmer.handleRequest(offset);
+        }
       }
     }
   }
@@ -326,7 +328,7 @@ public final class Checkpoints implements PartitionSource {
     long appliedOffset = tailer.getNextOffset() - 1;
     if (isReplaying && appliedOffset >= catalog.getAnchorOffset()) {
       trimmer.checkTrim(appliedOffset, scheduler.isLimitedByDisks(), getState().verdicts());
-      requests.checkRequests(appliedOffset, trimmer);
+      requests.checkRequests(appliedOffset, trimmer, getState().replayer());
       if (fileLoader == null) {
         scheduler.checkSchedule();
       }

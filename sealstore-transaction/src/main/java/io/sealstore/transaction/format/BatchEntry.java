@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * header   = u8 version, u8 kind, i32 payloadBytes, i64 timeMillis, i64 passedMillis,
  *            i64 barrierOffset, u16 originCount, origin*, conflict section, trailer
  * trailer  = [i64 uploadId, i32 index], [i64 expiryBaseMillis]
- *          | i64 expireWithinMillis | TimeHistory
+ *          | [i64 fenceValue], (i64 expireWithinMillis | TimeHistory)
  * origin   = i64 gatewayIncarnation, i64 batchId, u16 recordCount
  * </pre>
  *
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * has no record and the fragments of a {@link SplitPayload}, and a split batch has one record and
  * no fragment. A discard has neither. From version 3 on, a split batch also has {@code
  * expiryBaseMillis}. The other two trailers are those of a reset and an import of log time, which
- * have no record.
+ * have no record. Their {@code fenceValue} is negative, unlike the first field after it.
  */
 public final class BatchEntry {
   private static final int STAMP_OFFSET = Integer.BYTES + Long.BYTES;
@@ -51,6 +51,7 @@ public final class BatchEntry {
   private long expiryBaseMillis;
   private BarrierTime barrierTime = BarrierTime.NONE;
   private long expireWithinMillis;
+  private long fenceValue;
   private @Nullable TimeHistory timeHistory;
 
   public BatchEntry(BucketRange buckets) {
@@ -106,20 +107,34 @@ public final class BatchEntry {
 
   /** Ends the records of user tables that have at most {@code expireWithinMillis} left. */
   public static byte[] encodeTimeReset(BarrierTime time, long expireWithinMillis) {
+    return encodeTimeReset(time, expireWithinMillis, /* fenceValue= */ 0);
+  }
+
+  /** With a negative {@code fenceValue}, the entry counts only under that restore fence. */
+  public static byte[] encodeTimeReset(BarrierTime time, long expireWithinMillis, long fenceValue) {
     var stamp = new BatchStamp(time.passedMillis(), 0, /* isMemoryFull= */ false, time);
-    return writeHeader(EntryKind.TIME_RESET, stamp, List.of(), List.of(), 0)
+    return writeTimeHeader(EntryKind.TIME_RESET, stamp, fenceValue, /* historyBytes= */ 0)
         .putLong(expireWithinMillis)
         .array();
   }
 
   public static byte[] encodeTimeImport(TimeHistory history) {
+    return encodeTimeImport(history, /* fenceValue= */ 0);
+  }
+
+  public static byte[] encodeTimeImport(TimeHistory history, long fenceValue) {
     byte[] trailer = RecordCodec.encode(history);
-    ByteBuffer output =
-        allocateEntry(
-            EntryKind.TIME_IMPORT, BatchStamp.NONE, List.of(), Short.BYTES + trailer.length, 0);
-    return ConflictSection.writeSection(output, List.of(), /* isMemoryFull= */ false)
+    return writeTimeHeader(EntryKind.TIME_IMPORT, BatchStamp.NONE, fenceValue, trailer.length)
         .put(trailer)
         .array();
+  }
+
+  private static ByteBuffer writeTimeHeader(
+      EntryKind kind, BatchStamp stamp, long fenceValue, int historyBytes) {
+    int sectionBytes = Short.BYTES + (fenceValue < 0 ? Long.BYTES : 0) + historyBytes;
+    ByteBuffer output = allocateEntry(kind, stamp, List.of(), sectionBytes, 0);
+    ConflictSection.writeSection(output, List.of(), /* isMemoryFull= */ false);
+    return fenceValue < 0 ? output.putLong(fenceValue) : output;
   }
 
   private static ByteBuffer getHeaderBody(byte[] entry) {
@@ -220,6 +235,12 @@ public final class BatchEntry {
     origins = BatchOrigin.readOrigins(entry, originsOffset);
     int sectionEnd =
         section.decodeSection(entry, originsOffset + BatchOrigin.computeSizeBytes(origins));
+    fenceValue =
+        (kind == EntryKind.TIME_RESET || kind == EntryKind.TIME_IMPORT)
+                && sectionEnd + Long.BYTES < header.limit()
+            ? Math.min(0, Bytes.getLong(entry, sectionEnd))
+            : 0;
+    sectionEnd += fenceValue < 0 ? Long.BYTES : 0;
     if (kind == EntryKind.TIME_IMPORT && sectionEnd <= header.limit()) {
       byte[] trailer = Arrays.copyOfRange(entry, sectionEnd, header.limit());
       timeHistory = RecordCodec.decode(TimeHistory.class, trailer);
@@ -298,6 +319,11 @@ public final class BatchEntry {
   /** See {@link #encodeTimeReset}. */
   public long getExpireWithinMillis() {
     return expireWithinMillis;
+  }
+
+  /** Returns the restore fence that a reset or an import requires, or 0. */
+  public long getFenceValue() {
+    return fenceValue;
   }
 
   /** The entry must be a {@link EntryKind#TIME_IMPORT}. */

@@ -12,6 +12,9 @@ import java.util.List;
 public record TimeHistory(
     long millis, List<LogTime.Reset> resets, long[] seenDeadlines, long[] closedDeadlines) {
   public TimeHistory {
+    if (millis < 0) {
+      throw new IllegalArgumentException("millis=" + millis + " is negative");
+    }
     checkBounds("seenDeadlines", seenDeadlines);
     checkBounds("closedDeadlines", closedDeadlines);
   }

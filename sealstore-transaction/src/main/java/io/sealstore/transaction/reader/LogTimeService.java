@@ -18,6 +18,7 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.checkpoint.ConfirmingAppender;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.TimeHistory;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.util.function.Supplier;
 
 /** Appends an operator's reset of log time, and a restore's import of it (rule 13). */
@@ -92,7 +93,12 @@ final class LogTimeService {
                 // With this offset, replay ignores the entry if logMillis has been reset meanwhile.
                 var stamp = new BarrierTime(appliedOffset, time.passedMillis(), time.upperMillis());
                 appendEntry(
-                    BatchEntry.encodeTimeReset(stamp, request.expireWithinMillis()), sender, reply);
+                    BatchEntry.encodeTimeReset(
+                        stamp,
+                        request.expireWithinMillis(),
+                        selectEntryFence(request.fenceValue())),
+                    sender,
+                    reply);
               } else {
                 sender.send(reply);
               }
@@ -102,16 +108,25 @@ final class LogTimeService {
 
   private void handleImport(Peer sender, ImportTimeRequest request) {
     long requestId = request.requestId();
-    if (!context.health().hasIncompleteRestore) {
+    long fenceValue = selectEntryFence(request.fenceValue());
+    // Replay decides an import that names a fence, so its replaced restore does not repeat it.
+    if (fenceValue == 0
+        ? !context.health().hasIncompleteRestore
+        : !context.health().isReaderServing) {
       sender.send(new AdminFailure(requestId, "the reader is not serving or knows no restore"));
       return;
     }
     try {
       TimeHistory history = RecordCodec.decode(TimeHistory.class, request.timeState());
-      appendEntry(BatchEntry.encodeTimeImport(history), sender, new AdminSuccess(requestId));
+      appendEntry(
+          BatchEntry.encodeTimeImport(history, fenceValue), sender, new AdminSuccess(requestId));
     } catch (MalformedDataException e) {
       sender.send(new AdminFailure(requestId, "timeState is malformed: " + e.getMessage()));
     }
+  }
+
+  private long selectEntryFence(long fenceValue) {
+    return RestoreFence.selectEntryFence(context.layouts().getLayout(), fenceValue);
   }
 
   private void appendEntry(byte[] entry, Peer sender, AdminMessage reply) {

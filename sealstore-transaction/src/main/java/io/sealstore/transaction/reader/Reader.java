@@ -16,6 +16,7 @@ import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Worker;
+import io.sealstore.transaction.checkpoint.CheckpointEntries;
 import io.sealstore.transaction.checkpoint.CheckpointedState;
 import io.sealstore.transaction.checkpoint.Checkpoints;
 import io.sealstore.transaction.checkpoint.PartitionsInUse;
@@ -352,7 +353,8 @@ public final class Reader {
       }
       if (kind == EntryKind.PAYLOAD_PART || kind == EntryKind.CHECKPOINT_CHUNK) {
         state.getHistory().addBulkOffset(offset);
-      } else if (kind == EntryKind.CHECKPOINT_REQUEST) {
+      } else if (kind == EntryKind.CHECKPOINT_REQUEST
+          && CheckpointEntries.isRequestInEffect(entry, state.getReplayer())) {
         feeds.handleCheckpointRequest(offset);
       }
       if (kind == EntryKind.VERDICT_ARCHIVE) {

@@ -203,6 +203,11 @@ public final class Replayer {
     return fence.isSet();
   }
 
+  /** Returns false if {@code fenceValue} is that of a restore which no longer holds the fence. */
+  public boolean matchesFence(long fenceValue) {
+    return fenceValue >= 0 || fenceValue == counters.getValue(RestoreFence.COUNTER_KEY);
+  }
+
   /**
    * Returns a hash of all positions, outcomes and log times so far. It is the same on every shard.
    */
@@ -305,9 +310,11 @@ public final class Replayer {
   private void updateTime(long position, MutationSink sink) {
     LogTime previous = times.getTime();
     times.applyStamp(batch.getBarrierTime());
-    if (batch.getKind() == EntryKind.TIME_RESET) {
+    if (batch.getKind() == EntryKind.TIME_RESET && matchesFence(batch.getFenceValue())) {
       times.applyReset(position, batch.getBarrierTime(), batch.getExpireWithinMillis());
-    } else if (batch.getKind() == EntryKind.TIME_IMPORT && fence.isSet()) {
+    } else if (batch.getKind() == EntryKind.TIME_IMPORT
+        && fence.isSet()
+        && matchesFence(batch.getFenceValue())) {
       times.importHistory(batch.getTimeHistory());
     }
     publishTime(previous, position, sink);

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.replay;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
@@ -31,6 +32,9 @@ public final class RestoreFence {
   /** The key of the record that holds the counter. */
   public static final Key COUNTER_KEY = COUNTER_NAME.toCounterKey();
 
+  /** The first cluster version whose requests, resets and imports can name a fence. */
+  private static final int FENCED_ENTRY_VERSION = 6;
+
   /** A restore in a log of version 1 set this value, which has no effect on verdicts. */
   private static final long VERSION_1_VALUE = -1;
 
@@ -43,6 +47,11 @@ public final class RestoreFence {
     this.counters = counters;
     this.conflicts = conflicts;
     this.tables = tables;
+  }
+
+  /** Returns what an entry in {@code layout} can store of a request's {@code fenceValue}. */
+  public static long selectEntryFence(Layout layout, long fenceValue) {
+    return layout.clusterVersion() >= FENCED_ENTRY_VERSION ? Math.min(0, fenceValue) : 0;
   }
 
   boolean isSet() {

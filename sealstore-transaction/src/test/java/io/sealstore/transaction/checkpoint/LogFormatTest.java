@@ -206,7 +206,7 @@ class LogFormatTest {
             new ManifestHeader(BucketRange.ALL, BATCH_OFFSET, batch.length, 1000),
             new ChunkList(1, new long[] {1, 2}, new long[] {6, 7}));
     addLine("manifest", manifest);
-    addLine("request", CheckpointEntries.encodeRequest());
+    addLine("request", CheckpointEntries.encodeRequest(/* fenceValue= */ 0));
   }
 
   private void addChunks(byte[] batch) {

@@ -223,6 +223,20 @@ class LogTimeReplayTest {
   }
 
   @Test
+  void changesLogTimeOnlyForRestoreThatHoldsFence() {
+    var history = new TimeHistory(AHEAD_MILLIS, List.of(), new long[0], new long[0]);
+    changeFence(-2);
+
+    applyEntry(BatchEntry.encodeTimeImport(history, /* fenceValue= */ -3));
+    assertThat(getLogTime()).isEqualTo(LogTime.ZERO);
+    applyEntry(BatchEntry.encodeTimeImport(history, /* fenceValue= */ -2));
+    applyEntry(BatchEntry.encodeTimeReset(createStamp(1000).barrierTime(), 0, /* fenceValue= */ -3));
+    assertThat(getLogTime().millis()).isEqualTo(AHEAD_MILLIS);
+    applyEntry(BatchEntry.encodeTimeReset(createStamp(1000).barrierTime(), 0, /* fenceValue= */ -2));
+    assertThat(getLogTime().millis()).isEqualTo(1000);
+  }
+
+  @Test
   void includesLogTimeInDigest() {
     var other = new TestShard(ReplayFormat.DEFAULT, BucketRange.ALL);
 

@@ -6,6 +6,7 @@ import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
+import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -20,7 +21,7 @@ public final class LayoutAmendments {
   private final int bootstrapVersion;
   private final LongSupplier nanoClock;
   private int minVersion;
-  private long minStartOffset;
+  private AdvanceRequest advance = new AdvanceRequest(0, /* minStartOffset= */ 0);
   private BootstrapRequest bootstrap = new BootstrapRequest(0);
   private Witness reportedWitness = Witness.NONE;
   private Witness acceptedWitness = Witness.NONE;
@@ -44,9 +45,13 @@ public final class LayoutAmendments {
     minVersion = minVersion > version ? 0 : minVersion;
   }
 
-  /** Makes the next epoch start at or above {@code offset}, unless the current one does. */
-  public void advanceStartOffset(long offset) {
-    minStartOffset = Math.max(minStartOffset, offset);
+  /** Makes the next epoch start at or above the requested offset, unless {@code layout} does. */
+  public void advanceStartOffset(Layout layout, AdvanceRequest request) {
+    boolean isCurrent =
+        request.epoch() == layout.epoch() || request.epoch() == AdvanceRequest.ANY_EPOCH;
+    if (isCurrent && request.minStartOffset() > findMinStartOffset(layout.epoch())) {
+      advance = request;
+    }
   }
 
   public void setBootstrap(BootstrapRequest request) {
@@ -109,7 +114,7 @@ public final class LayoutAmendments {
     if (layout.clusterVersion() < minVersion) {
       return Optional.of("an operator finalizes the upgrade to clusterVersion=" + minVersion);
     }
-    return layout.startOffset() < minStartOffset && layout.isPrimary()
+    return layout.startOffset() < findMinStartOffset(layout.epoch()) && layout.isPrimary()
         ? Optional.of("a restore advances the offsets")
         : Optional.empty();
   }
@@ -136,8 +141,15 @@ public final class LayoutAmendments {
     Layout amended =
         amendReplication(proposal.withHistory(history).withClusterVersion(version), secretRandom);
     return proposal.isPrimary() && amended.isPrimary()
-        ? amended.withMinStartOffset(minStartOffset)
+        ? amended.withMinStartOffset(findMinStartOffset(proposal.epoch() - 1))
         : amended;
+  }
+
+  /** Returns the offset that was requested for the successor of {@code epoch}, or 0. */
+  private long findMinStartOffset(long epoch) {
+    return advance.epoch() == epoch || advance.epoch() == AdvanceRequest.ANY_EPOCH
+        ? advance.minStartOffset()
+        : 0;
   }
 
   private Layout amendReplication(Layout proposal, RandomGenerator secretRandom) {
