@@ -7,7 +7,9 @@
 #include "promises.pml"
 #include "choice.pml"
 
+#ifndef OFFSET_COUNT
 #define OFFSET_COUNT 3
+#endif
 #ifndef EPOCH_LIMIT
 #define EPOCH_LIMIT 6
 #endif
@@ -21,6 +23,7 @@
 #define PROMOTION 2
 #define FAILOVER 3
 #define DECLINE 4
+#define ANNOUNCEMENT 5
 
 #define NO_OP 255
 
@@ -28,6 +31,7 @@ hidden byte one_primary_per_history;
 hidden byte terms_order_primaries;
 hidden byte lost_history_is_deposed;
 hidden byte failed_command_has_no_effect;
+hidden byte replaced_primary_needs_lease;
 
 typedef Cluster {
   byte mode;
@@ -38,6 +42,11 @@ typedef Cluster {
   byte serials[OFFSET_COUNT]; /* from endOffset on: stored, but not released */
   byte request;
   byte requestEpoch;
+#ifdef WITH_LEASES
+  bool expectsHandover;
+  bool hasCopied; /* an offset in this term */
+  bool needsNoLease;
+#endif
   bool hasRequestFailed; /* used only by the properties */
   /* The other cluster, as this one's mirror has last seen it. */
   byte seenMode;
@@ -118,6 +127,9 @@ inline copy_offset(index, offset) {
 inline release_offset(index) {
   own.mode == STANDBY && own.endOffset < OFFSET_COUNT && own.serials[own.endOffset] != 0 ->
   own.endOffset++;
+#ifdef WITH_LEASES
+  own.hasCopied = true;
+#endif
   check_properties()
 }
 
@@ -144,7 +156,16 @@ inline request_handover(index) {
 #else
   own.mode == PRIMARY && other.mode == STANDBY && other.term == own.term && other.history == own.history ->
 #endif
+#if defined(WITH_LEASES) && !defined(MUTANT_RULE_19_HANDOVER_WITHOUT_ANNOUNCEMENT)
+  if
+  :: other.expectsHandover -> submit_request(index, HANDOVER)
+  :: else ->
+     other.request = ANNOUNCEMENT;
+     other.requestEpoch = other.epoch
+  fi
+#else
   submit_request(index, HANDOVER)
+#endif
 }
 
 /* Mirror.copyItems */
@@ -169,6 +190,24 @@ inline request_failover(index) {
   own.mode == STANDBY && lastHistory < 2 -> submit_request(index, FAILOVER)
 }
 
+#ifdef WITH_LEASES
+/* Replication.toFailoverTerm. standby_return_model.pml shows what a lease then prevents. */
+inline update_lease_need(index) {
+  if
+  :: own.request == ANNOUNCEMENT -> own.expectsHandover = true
+#ifndef MUTANT_RULE_19_DECLINE_ENDS_ANNOUNCEMENT
+  :: own.request == DECLINE -> own.hasCopied = false
+#endif
+  :: own.request == NO_REQUEST -> skip
+  :: else ->
+     CHECK(replaced_primary_needs_lease, own.request != FAILOVER || !other.needsNoLease);
+     own.needsNoLease = own.request == FAILOVER && own.hasCopied && !own.expectsHandover;
+     own.expectsHandover = false;
+     own.hasCopied = false
+  fi
+}
+#endif
+
 /* LayoutAmendments.amendLayout */
 inline apply_request(index) {
   if
@@ -177,6 +216,9 @@ inline apply_request(index) {
 #endif
   :: else ->
      CHECK(failed_command_has_no_effect, !own.hasRequestFailed);
+#ifdef WITH_LEASES
+     update_lease_need(index);
+#endif
      if
      :: own.request == HANDOVER -> own.mode = STANDBY; own.term++
      :: own.request == PROMOTION -> own.mode = PRIMARY; own.term++

@@ -28,7 +28,7 @@ are behind, and a lost cluster was restored from the same backup when its clocks
 **Times before the backup's end** are visibly wrong, so the argument above does not cover them. But the restore cannot tell slow new clocks from fast former ones. Four rules were computed for five cases, each with the backup of a log
 that a restore began. A cell says whether the new log starts above the earlier one.
 
-| Case | Today | A margin before the backup's time | The later of both times | A margin in every restore |
+| Case | The first fix | A margin before the backup's time | The later of both times | A margin in every restore |
 |---|---|---|---|---|
 | The clocks are behind by almost the log's age | no | yes | yes | yes |
 | The former clocks were fast, and two restores lie around the backup's time | no | no | yes | no |
@@ -36,11 +36,15 @@ that a restore began. A cell says whether the new log starts above the earlier o
 | Two restores before the backup's time | yes | yes | no, the same offset | yes |
 | A restore, then one of an older backup, all clocks right | yes | yes | yes | no |
 
-Each other rule breaks a likelier case than it repairs. In the second case the logs are about 2^41 offsets apart, so an old version does not match, and an old feed position is refused as not reached.
+The table counts a lower start like a reused position, but only the first case reused any. With a margin, two logs are at least 2^40 offsets apart, so an old version does not match, and an old feed position is refused as not reached.
+So a second fix, by a developer (a model), starts at least one margin above the backup whenever the clocks are before its time. That repairs the first case. The third changes only for a log that was restored within the last 99 days.
+
+No rule passes all five. By the fifth case, a restore with plausible clocks must start at the calendar. By the first, one with clocks before the backup's time must leave room for any growth of that log, which soon exceeds the calendar.
+A restore of the second kind that precedes one of the first kind is the second or third case.
 
 **The tester's second script** still reports that the new position "is below" the old one, although it prints a larger one. It uses that message for any failure, and also expects a read with the
 lost cluster's minimum position to succeed. That read is now refused [on purpose](restore-minimum-position.md), because the commit is absent.
 `RestoreTest.reachesOnlyMinimumPositionsThatRestoresInclude` covers it.
 
 **Tests.** `StartOffsetsTest`; `ArchitectureTest.forbidsWallClockOfHostInBackups` no longer exempts `Restore`.
-The first two cases of the table are expected failures of `StartOffsetsTest`. `RestoreWithSlowClockTest` checks that the log id detects the impossible case.
+The second case of the table and the impossible one are expected failures of `StartOffsetsTest`. `RestoreWithSlowClockTest` checks that the log id detects the impossible case.

@@ -22,3 +22,8 @@ A new reason for the second case would have broken exhaustive `switch` statement
 Three scripts of `RepeatTest` that end a call with `INVALID_REQUEST` now answer its fence too.
 
 **Ended by** `bootstrap --for-restore` for a repeat before the restore: such a cluster serves no client until then. See [the decision](../../decisions/restore-and-backup-markers.md).
+
+**No fix is possible without that option.** Take a new, empty cluster and a call with an idempotency key that it has never seen. In one execution the cluster is a new store, and the call is a first one. In another, a restore follows, and the call is a repeat.
+The cluster and the caller have the same state in both, because a key does not say when it was first sent. So any answer in the first is also given in the second, and waiting would stop every new store.
+A `restore` that refused such a cluster would not take the answer back: the operator creates another one, and restores the payment there. The opposite default needs the same statement from the operator, and breaks every script that creates a cluster.
+`deniesNoFormerCommitInLogThatAwaitsNoRestore` and the search `restore-limit-other-client` show the run.

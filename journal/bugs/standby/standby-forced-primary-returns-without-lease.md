@@ -10,9 +10,6 @@
 
 **Cost.** After such a promotion, a restart of all layout servers needs the peer or `standby stop`.
 
-**What remains.** Both need an incomplete switchover, and then a forced promotion of each cluster without any link between them.
+**What remained** of two forced promotions is fixed in [its own entry](two-forced-promotions.md).
 
-- A successor that is promoted first takes its peer for a lost primary, and needs no lease. Requiring one would stop every new primary at its first restart after the loss of a region.
-- The terms do not show which promotion was the later one. A Java client that has used the earlier primary can depose the later one. The deposed cluster then gave the earlier one a lease, as a further tester (a model) found by reading; it no longer reports its term.
-
-**Tests.** `ReturningPrimaryScenarioTest.yieldsToSuccessorThatWasPromotedByForceAfterFormerPrimary`. `takesNoLeaseFromDeposedPeer`, and the expected failure `commitsNothingAtSuccessorThatWasPromotedByForceBeforeFormerPrimary` for what remains (`two-forced-promotions`). The model has only one failover.
+**Tests.** `ReturningPrimaryScenarioTest.yieldsToSuccessorThatWasPromotedByForceAfterFormerPrimary`. `takesNoLeaseFromDeposedPeer`.

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -234,14 +235,24 @@ final class BackupCommands {
 
     @ArgGroup PointOptions pointOptions = new PointOptions();
 
+    @Option(
+        names = "--ignore-later-damage",
+        description = "Restore although damage after the point may hide revocations of access.")
+    boolean ignoresLaterDamage;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       var series = new BackupSeries(directory);
       Restore.Result result;
       try (var _ = series.preventDeletion()) {
-        result =
-            new Restore(config.loadClientConfig(Access.ADMIN), progress)
-                .runRestore(pointOptions.findPoint(series), passes.getSettings());
+        var restore =
+            new Restore(config.loadClientConfig(Access.ADMIN), progress, ignoresLaterDamage);
+        RestorePoint point = pointOptions.findPoint(series);
+        Optional<IOException> manifestFailure = series.findNewestManifestFailure();
+        if (manifestFailure.isPresent()) {
+          restore.handleLaterDamage(manifestFailure.get());
+        }
+        result = restore.runRestore(point, passes.getSettings());
       }
       output.printResult(
           result,

@@ -9,7 +9,9 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ChangePage;
 import io.sealstore.client.CommittedTransaction;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.standby.RoleChanges;
@@ -17,8 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The positions in the gap of a forced failover (rule 19). */
 class LostPositionScenarioTest {
@@ -74,6 +80,45 @@ class LostPositionScenarioTest {
     }
     assertThat(pair.second.waitForResult(client.deleteIdempotencyKeys(OPTIONS, "pay", later)))
         .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesLostBoundOfDeletionInTransaction(boolean hasMinimumPosition) {
+    pair.startStandby();
+    Position copied = putSeat(pair.first);
+    pair.first.runFor(Duration.ofSeconds(1));
+    var _ = pair.cutLink();
+    Position lost = putSeat(pair.first);
+    pair.first.getNodes().forEach(SimulatedNode::losePower);
+    pair.failOver(pair.second);
+    AsyncSealstoreClient client = connectClient(pair.second);
+    TransactionOptions options = hasMinimumPosition ? OPTIONS.withMinimumPosition(copied) : OPTIONS;
+    ScanQuery query = ScanQuery.ofPartition(SEAT);
+
+    var refused = client.runTransaction(options, tx -> tx.deleteRange(query, lost));
+
+    assertThatThrownBy(() -> pair.second.waitForResult(refused))
+        .hasMessageContaining(Refusal.LOST_POSITION_DETAIL);
+    var deletion = client.runTransaction(options, tx -> tx.deleteRange(query, copied));
+    assertThat(pair.second.waitForResult(deletion).value().deletedCount()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "forced-failover-loses-commits", withExceptions = AssertionError.class)
+  void keepsUncopiedCommitAndItsIdempotencyKey() {
+    pair.startStandby();
+    var _ = pair.cutLink();
+    TransactionOptions options = OPTIONS.withIdempotencyKey("payment");
+    Consumer<WriteOperations> sale = writes -> writes.put(SEAT, new byte[1]);
+    pair.first.waitForResult(
+        connectClient(pair.first).commitConditionally(options, List.of(), sale));
+    pair.first.getNodes().forEach(SimulatedNode::losePower);
+    pair.failOver(pair.second);
+
+    var repeat = connectClient(pair.second).commitConditionally(options, List.of(), sale);
+
+    assertThat(pair.second.waitForResult(repeat).isDuplicate()).isTrue();
   }
 
   @Test

@@ -23,7 +23,6 @@ import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.ImportTimeRequest;
-import io.sealstore.protocol.message.AdminMessage.ResetTimeRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.Message;

@@ -22,6 +22,7 @@ import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.standby.RoleChanges;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** When a primary with a standby serves after its layout servers have stopped (rule 19). */
 class ReturningPrimaryScenarioTest {
@@ -167,7 +167,7 @@ class ReturningPrimaryScenarioTest {
     MessageRule requests = handOverWithoutTakeover();
     second.getNodes().forEach(SimulatedNode::losePower);
     requests.dropMessages();
-    pair.failOver(first);
+    failOverWithFastClocks(first);
     first.runFor(TWO_LEASES);
     first.waitForResult(putSeat(connectClient(first)));
     first.getNodes().forEach(SimulatedNode::losePower);
@@ -181,13 +181,36 @@ class ReturningPrimaryScenarioTest {
     second.waitForResult(putSeat(connectClient(second)));
   }
 
+  @Test
+  void ignoresTermOfEarlierForcedPromotion() {
+    MessageRule requests = handOverWithoutTakeover();
+    second.getNodes().forEach(SimulatedNode::losePower);
+    requests.dropMessages();
+    pair.failOver(first);
+    AsyncSealstoreClient client = first.connectClient(/* usesPeer= */ true).getApi();
+    first.waitForResult(putSeat(client));
+    first.runFor(TWO_LEASES);
+    first.getNodes().forEach(SimulatedNode::losePower);
+    first.runFor(Duration.ofSeconds(1)); // Its last announcements are lost.
+    second.getNodes().forEach(SimulatedNode::start);
+    pair.failOver(second);
+
+    second.waitForResult(putSeat(client));
+    first.getNodes().forEach(SimulatedNode::start);
+
+    first.pollUntil(
+        "the deposition",
+        () -> first.getLayout().getReplication().mode() == Replication.Mode.DEPOSED);
+    second.waitForResult(putSeat(client));
+  }
+
   /** A client of the earlier promotion presents its higher term to the later one. */
   @Test
   void takesNoLeaseFromDeposedPeer() {
     MessageRule requests = handOverWithoutTakeover();
     second.getNodes().forEach(SimulatedNode::losePower);
     requests.dropMessages();
-    pair.failOver(first);
+    failOverWithFastClocks(first);
     var notice = new TermNotice(first.getLayout().getReplication().signTerm());
     first.getNodes().forEach(SimulatedNode::losePower);
     first.runFor(Duration.ofSeconds(1)); // Its last announcements are lost.
@@ -207,7 +230,6 @@ class ReturningPrimaryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "two-forced-promotions", withExceptions = AssertionFailedError.class)
   void commitsNothingAtSuccessorThatWasPromotedByForceBeforeFormerPrimary() {
     MessageRule requests = handOverWithoutTakeover();
     first.getNodes().forEach(SimulatedNode::losePower);
@@ -311,12 +333,25 @@ class ReturningPrimaryScenarioTest {
                 Optional.empty(),
                 RoleLease.DURATION_NANOS,
                 /* historyId= */ 1,
-                /* startOffset= */ 1000))
+                /* startOffset= */ 1000,
+                Instant.EPOCH))
         .isInstanceOf(RoleChanges.Wait.class);
+  }
+
+  /** Gives {@code cluster} a higher term than a later failover of its peer gets. */
+  private void failOverWithFastClocks(SimulatedCluster cluster) {
+    pair.failoverClockError = Duration.ofHours(1);
+    pair.failOver(cluster);
+    pair.failoverClockError = Duration.ZERO;
   }
 
   /** Returns the rule that holds the successor's requests for its promotion. */
   private MessageRule handOverWithoutTakeover() {
+    second.pollUntil(
+        "the standby expects the handover",
+        () ->
+            second.getLayout().getReplication().expectsHandover()
+                || pair.startSwitchover(second) instanceof RoleChanges.ChangePrimary);
     MessageRule requests = second.holdMessages(ReplicationRequest.class);
     first.pollUntil(
         "the handover",

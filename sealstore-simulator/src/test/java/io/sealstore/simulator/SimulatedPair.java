@@ -14,6 +14,7 @@ import io.sealstore.transaction.standby.RoleChanges;
 import io.sealstore.transaction.standby.RoleChanges.Step;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,9 @@ final class SimulatedPair implements AutoCloseable {
 
   final SimulatedCluster first;
   final SimulatedCluster second;
+
+  /** The error of the clocks that the next forced failover reads. */
+  Duration failoverClockError = Duration.ZERO;
 
   /** Starts both clusters, which are not paired yet. */
   SimulatedPair(Simulation simulation, ClusterSpec spec, Duration roundTrip) {
@@ -90,7 +94,8 @@ final class SimulatedPair implements AutoCloseable {
         Optional.empty(),
         RoleChanges.FAILOVER_WAIT_NANOS,
         first.getSimulation().getRandom().nextLong(1, Long.MAX_VALUE),
-        status.watermark() + FAILOVER_GAP_OFFSETS);
+        status.watermark() + FAILOVER_GAP_OFFSETS,
+        Instant.ofEpochMilli(first.getSimulation().getWallClockMillis()).plus(failoverClockError));
   }
 
   /**

@@ -40,6 +40,7 @@ import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.standby.RoleChanges;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -344,7 +345,8 @@ class StandbyScenarioTest {
                 first.fetchStatus(),
                 RoleChanges.FAILOVER_WAIT_NANOS,
                 /* historyId= */ 1,
-                /* startOffset= */ 1000))
+                /* startOffset= */ 1000,
+                Instant.EPOCH))
         .isInstanceOf(RoleChanges.Refuse.class);
   }
 

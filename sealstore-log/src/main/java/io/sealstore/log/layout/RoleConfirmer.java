@@ -116,7 +116,8 @@ final class RoleConfirmer {
   /**
    * In the standby. The votes of f+1 members decide a failover, so f+1 others show that none was
    * decided. Another incarnation than the named one may have forgotten its vote. A deposed cluster
-   * may have been promoted after the one that asks, and have committed.
+   * may have been promoted after the one that asks, and have committed. A primary without a lease
+   * may have been replaced by it.
    */
   private void handleTermQuery(Peer sender, TermQuery request) {
     Layout layout = cluster.getLayout();
@@ -125,6 +126,7 @@ final class RoleConfirmer {
     }
     if (request.query().standbyLogId() == layout.logId()
         && layout.getReplication().mode() != Replication.Mode.DEPOSED
+        && lease.isValid()
         && store.isLoaded()
         && layout.layoutServers().isNamed(environment.getSelf())
         && !store.getState().acceptedLayout().isBootstrapped()

@@ -1,6 +1,8 @@
 package io.sealstore.protocol.log;
 
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.LogHistory.Timeline;
+import java.time.Instant;
 
 /**
  * The role of a cluster in a pair of a primary and its standby (rule 19).
@@ -12,6 +14,7 @@ import io.sealstore.protocol.log.LogHistory.Timeline;
  * @param peerTimeline the newest timeline of the primary from which this standby may copy. In a
  *     primary, it marks a peer that was replaced by force.
  * @param skipOffset the offset to which this log has last skipped, without the entries below it
+ * @param expectsHandover whether the peer of this standby may hand over, until this is the primary
  */
 public record Replication(
     Mode mode,
@@ -20,7 +23,8 @@ public record Replication(
     SharedHistory history,
     RemoteCluster peer,
     Timeline peerTimeline,
-    long skipOffset) {
+    long skipOffset,
+    @Since(value = 6, isIgnorable = true) boolean expectsHandover) {
   /** The first cluster version with a standby. */
   public static final int FIRST_VERSION = 5;
 
@@ -29,13 +33,15 @@ public record Replication(
 
   /** That of a cluster that has never had a standby. */
   public static final Replication NONE =
-      new Replication(Mode.PRIMARY, 0, 0, SharedHistory.NONE, RemoteCluster.NONE, NO_TIMELINE, 0);
+      new Replication(
+          Mode.PRIMARY, 0, 0, SharedHistory.NONE, RemoteCluster.NONE, NO_TIMELINE, 0, false);
 
   /**
    * That of a cluster that was bootstrapped as a standby, and serves nothing before it is paired.
    */
   public static final Replication UNPAIRED_STANDBY =
-      new Replication(Mode.STANDBY, 0, 0, SharedHistory.NONE, RemoteCluster.NONE, NO_TIMELINE, 0);
+      new Replication(
+          Mode.STANDBY, 0, 0, SharedHistory.NONE, RemoteCluster.NONE, NO_TIMELINE, 0, false);
 
   /**
    * A failover skips the term that a handover may have given to this cluster, and the next one.
@@ -127,7 +133,7 @@ public record Replication(
 
   /** Returns the state of a new standby of this primary, which {@code primary} describes. */
   public Replication createStandby(RemoteCluster primary) {
-    return new Replication(Mode.STANDBY, term, 0, history, primary, NO_TIMELINE, 0);
+    return new Replication(Mode.STANDBY, term, 0, history, primary, NO_TIMELINE, 0, false);
   }
 
   /**
@@ -136,53 +142,74 @@ public record Replication(
   public Replication toNextTerm() {
     Mode nextMode = mode == Mode.PRIMARY ? Mode.STANDBY : Mode.PRIMARY;
     return new Replication(
-        nextMode, term + 1, termStartOffset, history, peer, NO_TIMELINE, skipOffset);
+        nextMode, term + 1, termStartOffset, history, peer, NO_TIMELINE, skipOffset, false);
   }
 
   /**
-   * Makes this standby the primary of a new history, without the consent of its peer. Unless it has
-   * copied an offset in this term, that peer may still be a standby of an incomplete switchover.
+   * Makes this standby the primary of a new history, without the consent of its peer. If it expects
+   * a handover, or has copied no offset in this term, that peer may be a standby of an incomplete
+   * switchover. This cluster then needs leases, and {@code time} gives the later of two failovers
+   * the higher term.
    */
-  public Replication toFailoverTerm(long newHistoryId, long lastCopiedOffset) {
+  public Replication toFailoverTerm(long newHistoryId, long lastCopiedOffset, Instant time) {
+    boolean mayPeerFailOver = expectsHandover || lastCopiedOffset < termStartOffset;
     return new Replication(
         Mode.PRIMARY,
-        term + FAILOVER_TERM_STEP,
+        term + FAILOVER_TERM_STEP + (mayPeerFailOver ? 2 * Math.max(0, time.getEpochSecond()) : 0),
         termStartOffset,
         history.withId(newHistoryId),
         peer,
-        lastCopiedOffset < termStartOffset ? NO_TIMELINE : createReplacementMarker(),
-        skipOffset);
+        mayPeerFailOver ? NO_TIMELINE : createReplacementMarker(),
+        skipOffset,
+        /* expectsHandover= */ false);
   }
 
   /** Gives the term that this standby cannot take up back to its peer, as the one after it. */
   public Replication toDeclinedTerm() {
     return new Replication(
-        mode, term + 2, termStartOffset, history, peer, peerTimeline, skipOffset);
+        mode, term + 2, termStartOffset, history, peer, peerTimeline, skipOffset, expectsHandover);
   }
 
   public Replication toDeposed() {
     return new Replication(
-        Mode.DEPOSED, term, termStartOffset, history, peer, peerTimeline, skipOffset);
+        Mode.DEPOSED,
+        term,
+        termStartOffset,
+        history,
+        peer,
+        peerTimeline,
+        skipOffset,
+        expectsHandover);
   }
 
   public Replication withTermStartOffset(long offset) {
-    return new Replication(mode, term, offset, history, peer, peerTimeline, skipOffset);
+    return new Replication(
+        mode, term, offset, history, peer, peerTimeline, skipOffset, expectsHandover);
   }
 
   public Replication withHistory(SharedHistory newHistory) {
-    return new Replication(mode, term, termStartOffset, newHistory, peer, peerTimeline, skipOffset);
+    return new Replication(
+        mode, term, termStartOffset, newHistory, peer, peerTimeline, skipOffset, expectsHandover);
   }
 
   public Replication withPeer(RemoteCluster newPeer) {
-    return new Replication(mode, term, termStartOffset, history, newPeer, peerTimeline, skipOffset);
+    return new Replication(
+        mode, term, termStartOffset, history, newPeer, peerTimeline, skipOffset, expectsHandover);
   }
 
   public Replication withPeerTimeline(Timeline timeline) {
-    return new Replication(mode, term, termStartOffset, history, peer, timeline, skipOffset);
+    return new Replication(
+        mode, term, termStartOffset, history, peer, timeline, skipOffset, expectsHandover);
   }
 
   public Replication withSkipOffset(long offset) {
-    return new Replication(mode, term, termStartOffset, history, peer, peerTimeline, offset);
+    return new Replication(
+        mode, term, termStartOffset, history, peer, peerTimeline, offset, expectsHandover);
+  }
+
+  public Replication withExpectedHandover() {
+    return new Replication(
+        mode, term, termStartOffset, history, peer, peerTimeline, skipOffset, true);
   }
 
   /** No log has this timeline. It names the peer, so it does not apply to a later standby. */

@@ -92,6 +92,18 @@ public record SnapshotSelector(
         coversAllRecords);
   }
 
+  public SnapshotSelector withCallerPosition(long newCallerPosition) {
+    return new SnapshotSelector(
+        mode,
+        position,
+        preferredPosition,
+        newCallerPosition,
+        passedMillis,
+        reservationId,
+        changedSince,
+        coversAllRecords);
+  }
+
   public SnapshotSelector withCoverage(boolean newCoversAllRecords) {
     return new SnapshotSelector(
         mode,

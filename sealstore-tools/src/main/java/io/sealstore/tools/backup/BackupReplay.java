@@ -24,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Rebuilds the state at a position from a backup, as a reader would from the log. Each pass holds
@@ -91,8 +92,11 @@ public final class BackupReplay {
     var _ = replayPasses(manifest.getLastPosition(), handler, /* ignoresFence= */ true);
   }
 
-  /** Returns the record of {@code key} at the last position. Only its bucket is held in memory. */
-  VersionedValue readLastValue(Key key) throws IOException {
+  /**
+   * Passes the record of {@code key} at the last position, or at the damage for which it throws.
+   * Only its bucket is held in memory.
+   */
+  void readLastValue(Key key, Consumer<VersionedValue> consumer) throws IOException {
     int bucket = BucketRange.getBucket(key.getPartitionHash());
     var buckets = new BucketRange(bucket, bucket + 1);
     var replayer = new Replayer(ReplayFormat.DEFAULT, buckets, new Metrics());
@@ -100,10 +104,13 @@ public final class BackupReplay {
     verifyCheckpointFiles();
     try (var store = new RecordStore(STORE_SETTINGS)) {
       loadCheckpoints(buckets, replayer, store);
-      for (int index = 0; index < manifest.segments().size(); index++) {
-        replaySegment(index, position, checkpoints.getReplayOffset(buckets), replayer, store);
+      try {
+        for (int index = 0; index < manifest.segments().size(); index++) {
+          replaySegment(index, position, checkpoints.getReplayOffset(buckets), replayer, store);
+        }
+      } finally {
+        consumer.accept(store.getValue(key, position));
       }
-      return store.getValue(key, position);
     }
   }
 

@@ -89,6 +89,16 @@ public final class BackupSeries {
     return needsNewest ? generations : correctFirstRange(generations);
   }
 
+  /** Returns why the end of the backup is unknown, if its newest manifest is not intact. */
+  public Optional<IOException> findNewestManifestFailure() {
+    try {
+      var _ = listReadableDirectories().getLast().readManifest();
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
+    }
+  }
+
   private static List<Generation> correctFirstRange(List<Generation> generations) {
     Generation first = generations.getFirst();
     generations.set(

@@ -6,32 +6,44 @@ import io.sealstore.tools.bulk.Progress;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.IdentityRule;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a restore from returning access that was taken away after its point. */
 record LaterRestrictions(Map<String, IdentityRule> rulesByName, Progress progress) {
-  /** Reads the rules at the end of the newest intact generation that ends after {@code point}. */
+  /** Decides whether a restore continues although {@code failure} may hide later revocations. */
+  @FunctionalInterface
+  interface DamageHandler {
+    void handleDamage(IOException failure) throws IOException;
+  }
+
+  /** Reads the rules at the end of the backup, or after damage the newest that are readable. */
   static LaterRestrictions readRules(
-      RestorePoint point, BackupReplay.Settings settings, Progress progress) {
+      RestorePoint point,
+      BackupReplay.Settings settings,
+      Progress progress,
+      DamageHandler damageHandler)
+      throws IOException {
+    List<VersionedValue> records = new ArrayList<>();
     for (Generation generation : point.laterGenerations().reversed()) {
       try {
-        VersionedValue record =
-            new BackupReplay(generation.directory(), generation.manifest(), settings, progress)
-                .readLastValue(ClusterSettings.KEY);
-        return new LaterRestrictions(
-            record.isPresent()
-                ? ClusterSettings.parseValue(record.value()).rulesByName()
-                : Map.of(),
-            progress);
+        new BackupReplay(generation.directory(), generation.manifest(), settings, progress)
+            .readLastValue(ClusterSettings.KEY, records::add);
+        break;
       } catch (IOException e) {
-        // Damage after the point must not prevent the restore.
-        progress.printLine(
-            "Warning: repeat the revocations through position=%d, which cannot be read: %s"
-                .formatted(generation.manifest().getLastPosition(), e.getMessage()));
+        damageHandler.handleDamage(e);
       }
     }
-    return new LaterRestrictions(Map.of(), progress);
+    return new LaterRestrictions(
+        records.stream()
+            .filter(record -> record.isPresent() && record.version() > point.position())
+            .max(Comparator.comparingLong(VersionedValue::version))
+            .map(record -> ClusterSettings.parseValue(record.value()).rulesByName())
+            .orElse(Map.of()),
+        progress);
   }
 
   /** Returns the value of the settings to restore, given that at the point. Null means absent. */

@@ -41,6 +41,7 @@ public final class Restore {
 
   private final ClientConfig config;
   private final Progress progress;
+  private final boolean ignoresLaterDamage;
   private final AtomicLong writtenDigest = new AtomicLong();
   private final AtomicLong lastWritePosition = new AtomicLong();
 
@@ -54,8 +55,25 @@ public final class Restore {
   private int omittedBoundCount;
 
   public Restore(ClientConfig config, Progress progress) {
+    this(config, progress, /* ignoresLaterDamage= */ false);
+  }
+
+  public Restore(ClientConfig config, Progress progress, boolean ignoresLaterDamage) {
     this.config = config;
     this.progress = progress;
+    this.ignoresLaterDamage = ignoresLaterDamage;
+  }
+
+  /** Throws if damage after the restore point can give access back to a revoked identity. */
+  public void handleLaterDamage(IOException failure) throws IOException {
+    if (config.cluster().usesTls() && !ignoresLaterDamage) {
+      throw new IOException(
+          "nothing was restored, because damage may hide later revocations; pass --ignore-later-damage, and repeat them before clients connect: "
+              + failure.getMessage(),
+          failure);
+    }
+    progress.printLine(
+        "Warning: repeat the revocations that follow this damage: " + failure.getMessage());
   }
 
   public Result runRestore(RestorePoint point, BackupReplay.Settings settings)
@@ -73,7 +91,8 @@ public final class Restore {
             new BackupReplay(
                 point.generation().directory(), point.generation().manifest(), settings, progress);
         var takeover = new RestoreTakeover(config, client, progress);
-        var restrictions = LaterRestrictions.readRules(point, settings, progress);
+        var restrictions =
+            LaterRestrictions.readRules(point, settings, progress, this::handleLaterDamage);
         String awaitedId =
             start == null ? RestoreStart.beginInAwaitingCluster(client, admin, takeover) : null;
         if (start == null && awaitedId == null) {

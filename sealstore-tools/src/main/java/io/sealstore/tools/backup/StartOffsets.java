@@ -25,7 +25,8 @@ public final class StartOffsets {
 
   /**
    * If the backup's log was ahead of the calendar, so is the new one, by whole margins. It thereby
-   * stays ahead of that log, and of each earlier restore from it.
+   * stays ahead of that log, and of each earlier restore from it. Before {@code backupTime}, the
+   * new log starts at least one margin above the backup.
    *
    * @param backupTime at which the backup ends, or null if it has no times
    * @param backupOffset the last offset of the backup
@@ -38,7 +39,7 @@ public final class StartOffsets {
         backupOffset - convertToOffset(backupTime != null && isAfterBackup ? backupTime : now);
     // A clock that is behind does not show for how long the backup's log went on.
     long marginCount =
-        leadOffsetCount < 0 ? 0 : leadOffsetCount / WRONG_CLOCK_MARGIN + (isAfterBackup ? 1 : 2);
+        Math.max(0, Math.floorDiv(leadOffsetCount, WRONG_CLOCK_MARGIN) + (isAfterBackup ? 1 : 2));
     long offset = convertToOffset(now) + marginCount * WRONG_CLOCK_MARGIN;
     if (offset > MAX_START_OFFSET) {
       throw new IOException(

@@ -98,7 +98,8 @@ public final class StandbyAdmin implements AutoCloseable {
             Step step =
                 RoleChanges.planSwitchover(
                     status, status.layout().isPrimary() ? Optional.empty() : primaryStatus.join());
-            if (step instanceof RoleChanges.ChangePrimary && !isVerified.get()) {
+            boolean isHandover = step instanceof RoleChanges.ChangePrimary;
+            if ((isHandover || step instanceof RoleChanges.ChangeStandby) && !isVerified.get()) {
               Optional<Step> obstacle =
                   FeedHandover.findObstacle(
                           new Feeds(
@@ -106,7 +107,7 @@ public final class StandbyAdmin implements AutoCloseable {
                               primary.requestFeeds().join()),
                           new Feeds(status.trimOffset(), standby.requestFeeds().join()))
                       .or(() -> compareDigests(primary, status.watermark() - 1));
-              isVerified.set(obstacle.isEmpty());
+              isVerified.set(isHandover && obstacle.isEmpty());
               return obstacle.orElse(step);
             }
             return step;
@@ -133,7 +134,8 @@ public final class StandbyAdmin implements AutoCloseable {
                 status.layout().isPrimary() ? Optional.empty() : primaryStatus.join(),
                 System.nanoTime() - startNanos,
                 historyId,
-                StartOffsets.chooseStartOffset(now, now, status.watermark()));
+                StartOffsets.chooseStartOffset(now, now, status.watermark()),
+                now);
           });
       return describePromotion(before);
     }

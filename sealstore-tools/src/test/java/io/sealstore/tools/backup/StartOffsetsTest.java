@@ -45,9 +45,6 @@ class StartOffsetsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "operator-restore-clock-reuses-positions",
-      withExceptions = AssertionError.class)
   void startsAboveRestoredLogIfClocksAreBehindByItsAge() throws IOException {
     long backupOffset = chooseStartOffset(NOW, NOW, 100) + PEAK_OFFSETS_PER_DAY;
     Instant slowClockTime = NOW.plus(Duration.ofHours(4));

@@ -15,6 +15,7 @@ import io.sealstore.protocol.log.Replication.Mode;
 import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.log.SharedHistory;
 import io.sealstore.protocol.runtime.Timing;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -157,9 +158,15 @@ public final class RoleChanges {
     if (primaryStatus.get().trimOffset() > standby.watermark()) {
       return new Wait("the primary has trimmed offsets that the standby lacks");
     }
-    return findDeficit(standby)
-        .<Step>map(Wait::new)
-        .orElseGet(() -> new ChangePrimary(ReplicationChange.of(primary, other.toNextTerm())));
+    return findDeficit(standby).<Step>map(Wait::new).orElseGet(() -> planHandover(layout, primary));
+  }
+
+  /** A standby first records that its peer may become a standby, which can be promoted by force. */
+  private static Step planHandover(Layout standby, Layout primary) {
+    Replication own = standby.getReplication();
+    return own.expectsHandover() || standby.clusterVersion() < RoleLease.FIRST_VERSION
+        ? new ChangePrimary(ReplicationChange.of(primary, primary.getReplication().toNextTerm()))
+        : new ChangeStandby(ReplicationChange.of(standby, own.withExpectedHandover()));
   }
 
   /** Returns the step that replaces a handover, unless both clusters have the same digests. */
@@ -187,13 +194,15 @@ public final class RoleChanges {
    * @param stoppedNanos the time since the operator has confirmed that the primary is stopped
    * @param historyId a new random id
    * @param startOffset above every offset that the primary may have granted
+   * @param time that of the standby's clocks
    */
   public static Step planFailover(
       ClusterStatus standby,
       Optional<ClusterStatus> primaryStatus,
       long stoppedNanos,
       long historyId,
-      long startOffset) {
+      long startOffset,
+      Instant time) {
     Layout layout = standby.layout();
     Replication own = layout.getReplication();
     if (own.mode() != Mode.STANDBY || !own.isPaired()) {
@@ -224,7 +233,9 @@ public final class RoleChanges {
     }
     return new ChangeStandby(
         new ReplicationChange(
-            layout.epoch(), own.toFailoverTerm(historyId, standby.watermark() - 1), startOffset));
+            layout.epoch(),
+            own.toFailoverTerm(historyId, standby.watermark() - 1, time),
+            startOffset));
   }
 
   private static Step refuseReplacedStandby(Replication primary) {

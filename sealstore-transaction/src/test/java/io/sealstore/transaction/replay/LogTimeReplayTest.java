@@ -230,9 +230,11 @@ class LogTimeReplayTest {
     applyEntry(BatchEntry.encodeTimeImport(history, /* fenceValue= */ -3));
     assertThat(getLogTime()).isEqualTo(LogTime.ZERO);
     applyEntry(BatchEntry.encodeTimeImport(history, /* fenceValue= */ -2));
-    applyEntry(BatchEntry.encodeTimeReset(createStamp(1000).barrierTime(), 0, /* fenceValue= */ -3));
+    applyEntry(
+        BatchEntry.encodeTimeReset(createStamp(1000).barrierTime(), 0, /* fenceValue= */ -3));
     assertThat(getLogTime().millis()).isEqualTo(AHEAD_MILLIS);
-    applyEntry(BatchEntry.encodeTimeReset(createStamp(1000).barrierTime(), 0, /* fenceValue= */ -2));
+    applyEntry(
+        BatchEntry.encodeTimeReset(createStamp(1000).barrierTime(), 0, /* fenceValue= */ -2));
     assertThat(getLogTime().millis()).isEqualTo(1000);
   }
 

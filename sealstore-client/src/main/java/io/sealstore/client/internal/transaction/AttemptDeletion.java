@@ -51,6 +51,9 @@ final class AttemptDeletion {
   private CompletableFuture<Optional<ScanQuery>> collectKeys(ScanQuery query, int remainingCount) {
     int limit = Math.min(remainingCount, Limits.MAX_TRANSACTION_KEYS + 1);
     var scan = new RangeScan(attempt, isRangeTracked, query.withLimit(limit), PAGE_BYTES);
+    if (maxVersion != Long.MAX_VALUE) {
+      scan.requirePosition(maxVersion);
+    }
     return scan.startRead()
         .thenCompose(page -> {
           page.records().stream()

@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.Row;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,11 @@ final class RangeScan extends AttemptRead<ScanPage> {
   private SortKeyRange unreadRange;
   private ReadTime time = ReadTime.NONE;
 
+  /** A position of the caller that no request has carried to a reader yet, or 0. */
+  private long uncheckedPosition;
+
+  private boolean isPositionDeferred;
+
   RangeScan(Attempt attempt, boolean isTracked, ScanQuery query, long maxBytes) {
     super(attempt, isTracked);
     this.maxBytes = maxBytes;
@@ -41,6 +47,11 @@ final class RangeScan extends AttemptRead<ScanPage> {
     this.order = query.isReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
     this.ownWrites = attempt.writes.collectMutations(query.getPartition(), range, order);
     this.unreadRange = range;
+  }
+
+  /** Makes the scan fail if a failover or a restore has lost {@code position}. */
+  void requirePosition(long position) {
+    uncheckedPosition = position;
   }
 
   /** Adds {@code record}, which this untracked scan has returned, to the attempt's reads. */
@@ -66,10 +77,16 @@ final class RangeScan extends AttemptRead<ScanPage> {
   protected ClientMessage createMessage(long requestId) {
     // Each own write can hide one row.
     long rowLimit = (long) query.getLimit() - records.size() + ownWrites.size() - ownWriteIndex;
+    SnapshotSelector selector = attempt.createSelector();
+    // A selector holds one such position, and the attempt's first one has the minimum position.
+    isPositionDeferred = uncheckedPosition != 0 && selector.callerPosition() != 0;
+    if (uncheckedPosition != 0 && !isPositionDeferred) {
+      selector = selector.withCallerPosition(uncheckedPosition);
+    }
     return new ScanRequest(
         requestId,
         priority,
-        addRefusedTime(attempt.createSelector()),
+        addRefusedTime(selector),
         query.getPartition(),
         unreadRange,
         (int) Math.min(rowLimit, Integer.MAX_VALUE),
@@ -82,6 +99,11 @@ final class RangeScan extends AttemptRead<ScanPage> {
     if (!attempt.acceptReply(this, reply.snapshot(), reply.time())) {
       return;
     }
+    if (isPositionDeferred) {
+      attempt.startRead(this);
+      return;
+    }
+    uncheckedPosition = 0;
     time = reply.time().mergeTime(time);
     List<Row> rows = reply.rows();
     for (int index = 0; index < rows.size() && !isFull(); index++) {

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.paxos;
 
+import io.sealstore.log.RoleLease;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
 import io.sealstore.log.disk.StateFile;
@@ -131,8 +132,15 @@ public record AcceptorState(
                 .withEarlierVersion(1, Version1.class, Version1::upgradeState)
                 .withEarlierVersion(2, Version2.class, Version2::upgradeState)
                 .withClusterVersion(
-                    Replication.FIRST_VERSION, AcceptorState.class, AcceptorState::hasReplication))
+                    Replication.FIRST_VERSION, AcceptorState.class, AcceptorState::hasReplication)
+                .withClusterVersion(
+                    RoleLease.FIRST_VERSION, AcceptorState.class, AcceptorState::expectsHandover))
         .withSecondCopy();
+  }
+
+  private boolean expectsHandover() {
+    return layout.getReplication().expectsHandover()
+        || acceptedLayout.getReplication().expectsHandover();
   }
 
   private boolean hasReplication() {
