@@ -200,6 +200,8 @@ class AccessTest {
     secure.runCommand("hot-keys --identity=prometheus").assertFailure("permission denied");
     assertThat(secure.getPath("prometheus", "reader-1", "/hot-keys.json"))
         .contains("permission_denied");
+    assertThat(secure.getPath("prometheus", "reader-1", "/metrics"))
+        .containsPattern("\nsealstore_http_denials_total [1-9]");
     assertThat(secure.postJson("prometheus", "/v1/read", "{'keys':[" + PAYMENT_JSON + "]}"))
         .contains("permission_denied");
   }

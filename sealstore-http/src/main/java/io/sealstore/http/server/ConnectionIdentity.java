@@ -122,6 +122,7 @@ final class ConnectionIdentity {
   }
 
   private HttpFailure createDenial(Identity client, Route route, String detail) {
+    listener.denialCount.increment();
     long suppressedCount = listener.admitDenialMessage(client);
     if (suppressedCount >= 0) {
       LOG.warn(

@@ -38,6 +38,7 @@ public final class HttpListener {
   final LongAdder timeoutCount;
   final LongAdder clientErrorCount;
   final LongAdder serverErrorCount;
+  final LongAdder denialCount;
   private final LongAdder refusedConnectionCount;
   private final Address address;
   private final @Nullable Credentials credentials;
@@ -70,6 +71,7 @@ public final class HttpListener {
     timeoutCount = addCounter(metrics, "http_timeouts", "Idle or slow HTTP connections closed");
     clientErrorCount = addCounter(metrics, "http_client_errors", "HTTP errors with status 4xx");
     serverErrorCount = addCounter(metrics, "http_server_errors", "HTTP errors with status 5xx");
+    denialCount = addCounter(metrics, "http_denials", "HTTP requests for a path without access");
     refusedConnectionCount =
         addCounter(metrics, "http_refused_connections", "HTTP connections beyond the limit");
     metrics.setGauge("http_connections", "Open HTTP connections", connectionCount::get);

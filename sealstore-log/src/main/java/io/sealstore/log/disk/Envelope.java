@@ -125,11 +125,6 @@ public final class Envelope<T extends Record> {
     return Optional.of(decoder.apply(body.value()));
   }
 
-  /** Returns the version of an envelope that {@link #decode} has accepted. */
-  static int getVersion(byte[] bytes) {
-    return Entries.wrap(bytes).getInt(PREFIX_BYTES - Integer.BYTES);
-  }
-
   private void checkOwner(String fileName, DiskOwner storedOwner) {
     if (!storedOwner.equals(owner)) {
       throw new IncompatibleDiskException(

@@ -81,11 +81,6 @@ public final class StateFile<T extends Record> {
     }
   }
 
-  /** Returns the format version of the file, from which {@link #read} has returned a value. */
-  public int readVersion(Directory directory) throws IOException {
-    return Envelope.getVersion(readBytes(directory));
-  }
-
   private byte[] readBytes(Directory directory) throws IOException {
     byte[] contents;
     // A failure to open, as for lack of permission or of file descriptors, is no damage.

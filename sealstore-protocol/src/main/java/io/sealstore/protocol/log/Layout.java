@@ -34,7 +34,7 @@ public record Layout(
   /** The first offset of the log. */
   public static final long FIRST_OFFSET = 1;
 
-  /** Only a restored log has positions above this. */
+  /** Only a log that was restored or failed over has positions above this. */
   public static final long MIN_RESTORED_POSITION = 1L << 53;
 
   /** The storage nodes of earlier versions do not copy the files of a removed stripe. */
