@@ -1,10 +1,14 @@
 # backup-stalls-under-cold-writes
 
-**Open.** **Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes.
 
 **Symptom.** While clients wrote to many evicted partitions, the newest manifest of `backup --continuous` was 11 to 25 s old instead of 1 s. In one run, `backup` and `export` failed with "a shard has no reader that has digests".
 
-**Cause.** A manifest needs the record digest of its last offset (`LogEnd.fetchEnd`). A reader knows that only after it has applied all earlier deferred writes, which can take a whole checkpoint.
+**Cause.** A manifest needed the record digest of its last offset (`LogEnd.fetchEnd`). A reader knows that only after it has applied all earlier deferred writes, which can take a whole checkpoint. A shard without a reader had the same effect.
 
-**Test.** `ColdWriteScenarioTest.hasDigestsForBackupUnderColdWrites` is expected to fail: no reader has the digest after 5 s, against 1 ms in the control with resident partitions.
-It sends the backup's request, but does not run the tool. A fix that lets a manifest omit the digest needs another test.
+**Fix.** The log is what must be durable, and the record digest only checks its replay. So a manifest omits that digest if no reader of some shard has it within the readers' wait of 100 ms.
+Such a manifest has version 6. Below that cluster version the backup still waits, because the earlier release could not read it.
+
+**Cost.** The replay of such a log file is checked by the checksums of its entries, the digests of the checkpoint's files and the digest of the verdicts, but not against the readers' records. Each manifest takes one more status request.
+
+**Tests.** `BackupDigestTest` backs up and restores while one shard has no reader. `ColdWriteScenarioTest.hasDigestsForBackupUnderColdWrites`, which expected the record digest, now expects that of the verdicts within the same second.

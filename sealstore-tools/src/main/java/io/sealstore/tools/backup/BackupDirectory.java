@@ -33,7 +33,10 @@ public record BackupDirectory(Path path) {
           .withClusterVersion(
               BackupManifest.LOST_RANGES_VERSION,
               BackupManifest.class,
-              manifest -> !manifest.lostRanges().isEmpty());
+              manifest ->
+                  !manifest.lostRanges().isEmpty()
+                      || manifest.segments().stream()
+                          .anyMatch(segment -> segment.end().lacksRecordDigest()));
   private static final String LOCK_NAME = "backup.lock";
   private static final String UNFINISHED_MARKER_NAME = "unfinished";
 

@@ -138,7 +138,7 @@ public final class BackupReplay {
           }
           recordDigests[index] += store.getDigest();
           checkDigest("verdictDigest", replayer.getDigest(), expected.verdictDigest());
-          if (passIndex == passCount - 1) {
+          if (passIndex == passCount - 1 && !expected.lacksRecordDigest()) {
             checkDigest("recordDigest", recordDigests[index], expected.recordDigest());
           }
         }

@@ -47,7 +47,11 @@ record LogEnd(
     var _ = exchangeWitness(admin, previousWitness);
     long timeMillis = admin.fetchTimeMillis();
     boolean wasInRestore = detectRestore(client);
-    ClusterDigests digests = ClusterDigests.fetchDigests(admin, client.fetchLatestPosition());
+    // A release to which the cluster can still roll back must be able to read the manifest.
+    boolean needsRecordDigest =
+        admin.fetchLayout().clusterVersion() < ClusterDigests.OPTIONAL_RECORD_DIGEST_VERSION;
+    ClusterDigests digests =
+        ClusterDigests.fetchDigests(admin, client.fetchLatestPosition(), needsRecordDigest);
     boolean isInRestore = wasInRestore || detectRestore(client);
     Witness witness = exchangeWitness(admin, previousWitness);
     // The id is read last, so it reveals a cluster that was created anew during this call.
