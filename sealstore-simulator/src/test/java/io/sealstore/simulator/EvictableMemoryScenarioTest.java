@@ -11,7 +11,10 @@ import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -58,9 +61,6 @@ class EvictableMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-shard-without-reader-fills-other-shards",
-      withExceptions = AssertionError.class)
   void evictsWhileOtherShardHasNoReader() {
     ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0).withSettings(createSpec().settings());
     try (var sharded = SimulatedCluster.startCluster(1, spec)) {
@@ -71,17 +71,31 @@ class EvictableMemoryScenarioTest {
               .toList();
       nodes.stream().filter(node -> !running.contains(node)).forEach(SimulatedNode::kill);
       AsyncSealstoreClient writer = sharded.connectClient().getApi();
+      List<CompletableFuture<?>> commits = new ArrayList<>();
       for (Key key : keys) {
         if (BucketRange.ofShard(0, 2).contains(BucketRange.getBucket(key.getPartitionHash()))) {
-          var _ =
+          commits.add(
               writer.commitConditionally(
-                  OPTIONS, List.of(), writes -> writes.put(key, new byte[2000]));
+                  OPTIONS, List.of(), writes -> writes.put(key, new byte[2000])));
           sharded.runFor(Duration.ofMillis(100));
         }
       }
       sharded.runFor(Duration.ofSeconds(5));
 
       assertThat(running).allMatch(node -> node.getMetric("reader_used_bytes") < LIMIT_BYTES);
+
+      // The restarted readers load the revisions, and the next generation replaces those.
+      running.forEach(SimulatedNode::kill);
+      running.forEach(SimulatedNode::start);
+      sharded.runFor(Duration.ofSeconds(5));
+      assertThat(running).allMatch(node -> node.getMetric("reader_used_bytes") < LIMIT_BYTES);
+      nodes.stream().filter(node -> !running.contains(node)).forEach(SimulatedNode::start);
+      sharded.runFor(Duration.ofSeconds(10));
+      assertThat(
+              sharded.waitForResult(writer.runReadOnly(OPTIONS, view -> view.getAll(keys))).value())
+          .filteredOn(Optional::isPresent)
+          .hasSameSizeAs(commits);
+      new ConvergenceCheck(sharded).waitUntilConverged();
     }
   }
 

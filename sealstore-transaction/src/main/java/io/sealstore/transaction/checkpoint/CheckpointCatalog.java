@@ -14,20 +14,35 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * For each bucket, the first manifest of the highest generation, and the tables from which replay
- * can start (rule 11). In generation 0, which older formats wrote, the highest start wins. The
- * order in which manifests are added does not matter, so all readers that know the same manifests
- * agree.
+ * For each bucket, the first manifest of the highest round, and the tables from which replay can
+ * start (rule 11). In generation 0, which older formats wrote, the highest start wins. A revision
+ * counts only until its generation is complete, so it must be added after the earlier manifests of
+ * that generation. Otherwise the order does not matter, and all readers that know the same
+ * manifests agree.
  */
 final class CheckpointCatalog {
   private static final int ANCHOR_VERSION = 3;
+
+  /** That of an anchor with a revision. */
+  private static final int REVISED_ANCHOR_VERSION = 4;
+
+  /** The generation and revision of slices. */
+  record Round(long generation, long revision) {
+    boolean precedes(Round other) {
+      return generation == other.generation
+          ? revision < other.revision
+          : generation < other.generation;
+    }
+  }
 
   /** A manifest and its position. In generation 0 it has chunks in the log instead of files. */
   public record Checkpoint(FileManifest manifest, long epoch, long offset) {
@@ -83,6 +98,7 @@ final class CheckpointCatalog {
   private static final Comparator<Checkpoint> RANK =
       Comparator.comparingLong(Checkpoint::getGeneration)
           .thenComparingLong(checkpoint -> checkpoint.hasChunks() ? checkpoint.getStartOffset() : 0)
+          .thenComparingLong(checkpoint -> checkpoint.manifest().revision())
           .thenComparingLong(checkpoint -> -checkpoint.offset());
 
   private final Checkpoint[] bestByBucket = new Checkpoint[BucketRange.BUCKET_COUNT];
@@ -101,6 +117,9 @@ final class CheckpointCatalog {
   void addManifest(long epoch, long offset, byte[] entry) {
     if (EntryKind.of(entry) == EntryKind.FILE_MANIFEST) {
       FileManifest manifest = CheckpointEntries.decodeManifest(entry);
+      if (isLateRevision(manifest)) {
+        return;
+      }
       List<Checkpoint> added = List.of(new Checkpoint(manifest, epoch, offset));
       addCheckpoints(manifest.holdsTables() ? added : List.of(), added);
     } else {
@@ -128,14 +147,23 @@ final class CheckpointCatalog {
         AnchorContents contents = RecordCodec.decode(AnchorContents.class, anchor);
         addCheckpoints(contents.tables(), contents.slices());
       }
+      case REVISED_ANCHOR_VERSION -> {
+        AnchorContents contents =
+            RecordCodec.decode(AnchorContents.class, anchor, FileManifest.REVISION_VERSION);
+        addCheckpoints(contents.tables(), contents.slices());
+      }
       default ->
           throw new MalformedDataException(
-              "anchorVersion=" + version + " is not from 1 to " + ANCHOR_VERSION);
+              "anchorVersion=" + version + " is not from 1 to " + REVISED_ANCHOR_VERSION);
     }
   }
 
   byte[] encodeAnchor() {
-    return RecordCodec.encode(new AnchorContents(ANCHOR_VERSION, listTables(), listSlices()));
+    return sources.stream().anyMatch(source -> source.checkpoint().manifest().revision() > 0)
+        ? RecordCodec.encode(
+            new AnchorContents(REVISED_ANCHOR_VERSION, listTables(), listSlices()),
+            FileManifest.REVISION_VERSION)
+        : RecordCodec.encode(new AnchorContents(ANCHOR_VERSION, listTables(), listSlices()));
   }
 
   /** Returns the offset of the last manifest in use, or 0. */
@@ -150,7 +178,37 @@ final class CheckpointCatalog {
 
   /** Returns whether every bucket has the generation of the newest tables. */
   boolean isComplete() {
-    return listDueSources(BucketRange.ALL, getGeneration()).isEmpty();
+    return hasGeneration(BucketRange.ALL, getGeneration());
+  }
+
+  /** Returns whether a revision has replaced a slice of the newest generation. */
+  boolean hasRevision() {
+    var first = new Round(getGeneration(), 0);
+    return sources.stream().anyMatch(source -> first.precedes(getRound(source)));
+  }
+
+  /**
+   * Returns the round of the next slices of {@code shard} within the newest generation. A revision
+   * is one above that of the slice that it replaces, whose layers therefore stay until it is
+   * decided.
+   *
+   * @param needsRevision tells whether the shard cannot wait for the next generation, given the log
+   *     size at the start of its oldest slice
+   */
+  Round selectRound(BucketRange shard, LongPredicate needsRevision) {
+    if (isComplete() || !hasGeneration(shard, getGeneration())) {
+      return new Round(getGeneration(), 0);
+    }
+    List<Source> shardSources = listSources(shard);
+    LongSummaryStatistics revisions =
+        shardSources.stream().mapToLong(source -> getRound(source).revision()).summaryStatistics();
+    long startLogBytes =
+        shardSources.stream()
+            .mapToLong(source -> source.checkpoint().getStart().logBytes())
+            .min()
+            .orElseThrow();
+    boolean isDue = revisions.getMin() < revisions.getMax() || needsRevision.test(startLogBytes);
+    return new Round(getGeneration(), revisions.getMin() + (isDue ? 1 : 0));
   }
 
   /**
@@ -188,14 +246,15 @@ final class CheckpointCatalog {
   }
 
   /**
-   * Returns the sources in {@code buckets} that {@code generation}, the current or the next one,
-   * has yet to replace. Those that it cannot extend have no checkpoint, and are joined.
+   * Returns the sources in {@code buckets} that {@code round}, of the current or the next
+   * generation, has yet to replace. Those that it cannot extend have no checkpoint, and are joined.
    */
-  List<Source> listDueSources(BucketRange buckets, long generation) {
+  List<Source> listDueSources(BucketRange buckets, Round round) {
     List<Source> result = new ArrayList<>();
-    boolean isFull = generation == getGeneration() && getNewestTables().manifest().isFull();
+    FileManifest tables = getNewestTables().manifest();
+    boolean isFull = tables.isFull() && round.equals(tables.getRound());
     for (Source source : listSources(buckets)) {
-      if (source.checkpoint().getGeneration() >= generation) {
+      if (!getRound(source).precedes(round)) {
         continue;
       }
       if (!isFull && !source.checkpoint().hasChunks()) {
@@ -232,8 +291,9 @@ final class CheckpointCatalog {
   boolean supersedes(FileManifest plan) {
     return plan.holdsTables()
         ? getGeneration() >= plan.generation()
-        : listSources(plan.header().buckets()).stream()
-            .anyMatch(source -> source.checkpoint().getGeneration() >= plan.generation());
+        : isLateRevision(plan)
+            || listSources(plan.header().buckets()).stream()
+                .anyMatch(source -> !getRound(source).precedes(plan.getRound()));
   }
 
   /** Returns the first offset that a restore of {@code buckets} has to replay. */
@@ -243,6 +303,20 @@ final class CheckpointCatalog {
 
   List<Checkpoint> listCheckpoints() {
     return Stream.concat(listTables().stream(), listSlices().stream()).toList();
+  }
+
+  /** Storage nodes delete the uploads that were running when a generation became complete. */
+  private boolean isLateRevision(FileManifest manifest) {
+    return manifest.revision() > 0 && hasGeneration(BucketRange.ALL, manifest.generation());
+  }
+
+  private boolean hasGeneration(BucketRange buckets, long generation) {
+    return listSources(buckets).stream()
+        .allMatch(source -> source.checkpoint().getGeneration() >= generation);
+  }
+
+  private static Round getRound(Source source) {
+    return source.checkpoint().manifest().getRound();
   }
 
   private List<Checkpoint> listTables() {

@@ -104,7 +104,10 @@ public final class CheckpointEntries {
   }
 
   static byte[] encodeManifest(FileManifest manifest) {
-    byte[] headerBody = RecordCodec.encode(manifest);
+    byte[] headerBody =
+        manifest.revision() == 0
+            ? RecordCodec.encode(manifest)
+            : RecordCodec.encode(manifest, FileManifest.REVISION_VERSION);
     return EntryKind.FILE_MANIFEST.allocateEntry(headerBody.length, 0).put(headerBody).array();
   }
 
@@ -114,14 +117,23 @@ public final class CheckpointEntries {
    * @throws MalformedDataException if it is invalid
    */
   public static FileManifest decodeManifest(byte[] entry) {
-    FileManifest manifest =
-        decodeRecord(FileManifest.class, EntryKind.FILE_MANIFEST.getHeaderBody(entry));
+    ByteBuffer body = EntryKind.FILE_MANIFEST.getHeaderBody(entry);
+    byte[] bytes = new byte[body.remaining()];
+    body.get(bytes);
+    FileManifest manifest;
+    try {
+      manifest = RecordCodec.decode(FileManifest.class, bytes);
+    } catch (MalformedDataException _) {
+      // Only a manifest with a positive revision ends with one.
+      manifest = RecordCodec.decode(FileManifest.class, bytes, FileManifest.REVISION_VERSION);
+    }
     BucketRange buckets = manifest.header().buckets();
     if (manifest.generation() <= 0
+        || manifest.revision() < 0
         || manifest.header().startOffset() <= 0
         || manifest.files().isEmpty()
         || (buckets.getBucketCount() == 0
-            && (!manifest.holdsTables() || manifest.files().size() > 1))
+            && (!manifest.holdsTables() || manifest.files().size() > 1 || manifest.revision() > 0))
         || !manifest.files().stream().allMatch(file -> file.buckets().contains(buckets))) {
       throw new MalformedDataException("manifest=" + manifest + " is invalid");
     }

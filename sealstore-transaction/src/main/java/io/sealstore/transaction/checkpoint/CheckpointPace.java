@@ -1,7 +1,9 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.SharedHistory;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 
 /**
  * The pacing rule: a checkpoint starts after each fixed growth of the log, the interval, and should
@@ -30,7 +32,12 @@ record CheckpointPace(
   private static final double SLOWDOWN_CAPACITY_SHARE = 0.8;
 
   /** A point in the log: an offset, and the total size of the batches through it. */
-  record LogPoint(long offset, long logBytes) {}
+  record LogPoint(long offset, long logBytes) {
+    /** Returns the header of a file of {@code buckets} that starts here. */
+    ManifestHeader createHeader(BucketRange buckets) {
+      return new ManifestHeader(buckets, offset, logBytes, /* sizeBytes= */ 0);
+    }
+  }
 
   /**
    * @param checkpointBytes the size of a full checkpoint before compression

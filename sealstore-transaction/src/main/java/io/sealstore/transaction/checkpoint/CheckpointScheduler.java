@@ -14,7 +14,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Round;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import io.sealstore.transaction.checkpoint.CheckpointWriter.Phase;
 import io.sealstore.transaction.checkpoint.SlicePlanner.Slice;
@@ -93,11 +93,11 @@ final class CheckpointScheduler {
   /** Since when this reader has found the next tables due, or null. */
   private @Nullable LogPoint tablesDuePoint;
 
-  /** The generation of the slices that are due. It exceeds the catalog's while they are early. */
-  private long sliceGeneration;
+  /** That of the slices that are due. Its generation exceeds the catalog's while they are early. */
+  private Round sliceRound = new Round(0, 0);
 
   private long markedGeneration;
-  private long rewriteGeneration;
+  private Round rewriteRound = sliceRound;
   private long rewrittenBytes;
 
   /** That of the newest tables' manifest. */
@@ -299,9 +299,10 @@ final class CheckpointScheduler {
     long grownBytes = now.logBytes() - newest.getStart().logBytes();
     boolean hasGrown = grownBytes > 0;
     return requestOffset > newest.getStartOffset()
+        || catalog.hasRevision() // A new standby needs every file of the newest generation.
         || (diskPressure.needsCheckpoint() && (hasGrown || !newest.manifest().isFull()))
         || (hasGrown && countTableAge(now) >= 1)
-        || (hasGrown && currentEvictor.get().needsCheckpoint(grownBytes));
+        || currentEvictor.get().needsCheckpoint(grownBytes);
   }
 
   private void checkTables(LogPoint now, boolean canWrite) {
@@ -317,7 +318,10 @@ final class CheckpointScheduler {
             && countTableAge(now) >= 1
             && hasPace()
             && !isLimitedByDisks();
-    sliceGeneration = catalog.getGeneration() + (isEarly ? 1 : 0);
+    sliceRound =
+        isEarly
+            ? new Round(catalog.getGeneration() + 1, 0)
+            : catalog.selectRound(buckets, start -> needsRevision(now.logBytes() - start));
     // The readers before this one may have more memory, and so no reason to write the tables.
     long tableBytes =
         currentEvictor.get().isUrgent() ? 0 : currentState.get().replayer().getRowBytes();
@@ -331,9 +335,15 @@ final class CheckpointScheduler {
     }
   }
 
+  private boolean needsRevision(long grownBytes) {
+    return context.layouts().getLayout().clusterVersion() >= FileManifest.REVISION_VERSION
+        && !diskPressure.isFull()
+        && currentEvictor.get().needsCheckpoint(grownBytes);
+  }
+
   /** Returns whether the due slices precede the manifest of their tables. */
   private boolean hasEarlySlices() {
-    return sliceGeneration > catalog.getGeneration();
+    return sliceRound.generation() > catalog.getGeneration();
   }
 
   /** Rule 14: a restore replays no part from before the start of the tables. */
@@ -346,7 +356,7 @@ final class CheckpointScheduler {
       long firstVerdictOffset = 1 + (isFull ? now.offset() : previous.getStartOffset());
       var plan =
           new FileManifest(
-              createHeader(BucketRange.NONE, now), catalog.getGeneration() + 1, isFull, List.of());
+              now.createHeader(BucketRange.NONE), catalog.getGeneration() + 1, isFull, List.of());
       addWriter(share, plan, new TableCopy(state, firstVerdictOffset));
     } else if (discards.getPendingCount() == 0) {
       discards.startAppend(BatchEntry.encodePartDiscard(), (_, _) -> {});
@@ -361,7 +371,7 @@ final class CheckpointScheduler {
       // No manifest shows the progress of another reader's early slices.
       List<CheckpointCatalog.Source> sources =
           canWrite && (!hasEarlySlices() || share.countAwaitedReaders() == 0)
-              ? catalog.listDueSources(share.buckets, sliceGeneration)
+              ? catalog.listDueSources(share.buckets, sliceRound)
               : List.of();
       long shareDueBytes = estimateBytes(sources.stream().map(CheckpointCatalog.Source::buckets));
       if (!sources.isEmpty() && share.countAwaitedReaders() == 1 && !diskPressure.isFull()) {
@@ -409,7 +419,7 @@ final class CheckpointScheduler {
     return new SlicePlanner(
         settings,
         catalog,
-        sliceGeneration,
+        sliceRound,
         currentState.get(),
         buckets,
         currentEvictor.get().getMaxSliceBytes(),
@@ -429,12 +439,10 @@ final class CheckpointScheduler {
                     * createPlanner().getMaxSliceBytes());
   }
 
-  /** A rewrite takes five times as long as a delta, so a reader limits those of a generation. */
+  /** A rewrite takes five times as long as a delta, so a reader limits those of a round. */
   private void startNextSlice(Share share, LogPoint now) {
-    if (rewriteGeneration != sliceGeneration) {
-      rewriteGeneration = sliceGeneration;
-      rewrittenBytes = 0;
-    }
+    rewrittenBytes = rewriteRound.equals(sliceRound) ? rewrittenBytes : 0;
+    rewriteRound = sliceRound;
     boolean postponesRewrites =
         share.hasActivePredecessor()
             || rewrittenBytes
@@ -454,10 +462,11 @@ final class CheckpointScheduler {
     }
     var plan =
         new FileManifest(
-            createHeader(slice.buckets(), now),
-            sliceGeneration,
+            now.createHeader(slice.buckets()),
+            sliceRound.generation(),
             /* isFull= */ false,
-            slice.baseLayers());
+            slice.baseLayers(),
+            sliceRound.revision());
     addWriter(
         share,
         plan,
@@ -467,10 +476,6 @@ final class CheckpointScheduler {
             slice.buckets(),
             slice.baseSnapshot(),
             Position.getSnapshotAt(now.offset())));
-  }
-
-  private static ManifestHeader createHeader(BucketRange range, LogPoint start) {
-    return new ManifestHeader(range, start.offset(), start.logBytes(), /* sizeBytes= */ 0);
   }
 
   private void addWriter(Share share, FileManifest plan, FileCopy copy) {

@@ -195,7 +195,7 @@ final class Evictor {
 
   /** Returns whether the next checkpoint is due, {@code logBytes} after the last one's start. */
   boolean needsCheckpoint(long logBytes) {
-    return isUrgent()
+    return (isUrgent() && logBytes > 0)
         || (pressure == Pressure.HIGH
             && Math.min(kept.getDirtyBytes(), logBytes)
                 >= MIN_CHECKPOINT_SHARE * settings.limitBytes());

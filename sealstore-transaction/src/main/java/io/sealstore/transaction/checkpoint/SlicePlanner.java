@@ -2,6 +2,7 @@ package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Round;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.file.CheckpointFile;
 import io.sealstore.transaction.store.ChangeCursor;
@@ -37,7 +38,7 @@ final class SlicePlanner {
       boolean needsRewrite) {}
 
   private final CheckpointCatalog catalog;
-  private final long generation;
+  private final Round round;
   private final CheckpointedState state;
   private final long maxSliceBytes;
   private final boolean hasSmallDisks;
@@ -46,7 +47,7 @@ final class SlicePlanner {
   SlicePlanner(
       CheckpointSettings settings,
       CheckpointCatalog catalog,
-      long generation,
+      Round round,
       CheckpointedState state,
       BucketRange shard,
       long maxMemoryBytes,
@@ -55,7 +56,7 @@ final class SlicePlanner {
     this.hasFullDisks = hasFullDisks;
     this.hasSmallDisks = hasSmallDisks;
     this.catalog = catalog;
-    this.generation = generation;
+    this.round = round;
     this.state = state;
     this.maxSliceBytes =
         Math.max(
@@ -77,7 +78,7 @@ final class SlicePlanner {
    */
   List<Slice> listSlices(BucketRange range, boolean postponesRewrites) {
     List<Slice> slices = new ArrayList<>();
-    for (Source source : catalog.listDueSources(range, generation)) {
+    for (Source source : catalog.listDueSources(range, round)) {
       addSlices(source.buckets(), source, postponesRewrites && !hasSmallDisks, slices);
     }
     slices.sort(Comparator.comparing(slice -> !slice.needsRewrite()));

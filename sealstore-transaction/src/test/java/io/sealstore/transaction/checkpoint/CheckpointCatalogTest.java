@@ -9,6 +9,7 @@ import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.FileHash;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Round;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.file.CheckpointFile;
@@ -125,12 +126,53 @@ class CheckpointCatalogTest {
         .containsExactlyInAnyOrder(10L, 13L, 30L, 33L);
   }
 
+  @Test
+  void countsRevisionsOnlyUntilGenerationIsComplete() {
+    addCheckpoint(catalog, createCheckpoint(1, BucketRange.NONE, 10, 12));
+    addCheckpoint(catalog, createCheckpoint(1, LOW, 14, 20));
+    addCheckpoint(catalog, createCheckpoint(new Round(1, 1), LOW, 21, 23));
+    addCheckpoint(catalog, createCheckpoint(new Round(1, 1), LOW, 22, 24));
+    addCheckpoint(catalog, createCheckpoint(1, HIGH, 13, 30));
+    Checkpoint late = createCheckpoint(new Round(1, 2), LOW, 25, 31);
+    assertThat(catalog.supersedes(late.manifest())).isTrue();
+    addCheckpoint(catalog, late);
+
+    var decoded = new CheckpointCatalog();
+    decoded.addAnchor(catalog.encodeAnchor());
+
+    assertThat(catalog.listCheckpoints()).map(Checkpoint::offset).containsExactly(12L, 23L, 30L);
+    assertThat(decoded.listCheckpoints()).isEqualTo(catalog.listCheckpoints());
+  }
+
+  /** After a change of the shard count, the slices of one shard can have distant revisions. */
+  @Test
+  void revisesOnlySlicesOfLowestRevision() {
+    BucketRange first = LOW.getPart(0, 2);
+    addCheckpoint(catalog, createCheckpoint(1, BucketRange.NONE, 10, 12));
+    assertThat(catalog.selectRound(LOW, _ -> true)).isEqualTo(new Round(1, 0));
+    addCheckpoint(catalog, createCheckpoint(1, LOW, 14, 20));
+    assertThat(catalog.selectRound(LOW, _ -> false)).isEqualTo(new Round(1, 0));
+    addCheckpoint(catalog, createCheckpoint(new Round(1, 1), first, 21, 22));
+    addCheckpoint(catalog, createCheckpoint(new Round(1, 2), first, 23, 24));
+
+    assertThat(catalog.selectRound(LOW, _ -> false)).isEqualTo(new Round(1, 1));
+    assertThat(catalog.listDueSources(LOW, new Round(1, 1)))
+        .map(CheckpointCatalog.Source::buckets)
+        .containsExactly(LOW.getPart(1, 2));
+  }
+
   private static Checkpoint createCheckpoint(
       long generation, BucketRange buckets, long startOffset, long offset) {
+    return createCheckpoint(new Round(generation, 0), buckets, startOffset, offset);
+  }
+
+  private static Checkpoint createCheckpoint(
+      Round round, BucketRange buckets, long startOffset, long offset) {
     var stored = new StoredFile(startOffset, 0, 1, new FileHash(0, 0));
     var header = new ManifestHeader(buckets, startOffset, 1, 1);
     List<CheckpointFile> files = List.of(new CheckpointFile(stored, buckets, 1, 0));
-    return new Checkpoint(new FileManifest(header, generation, false, files), 1, offset);
+    var manifest = new FileManifest(header, round.generation(), false, files, round.revision());
+    return new Checkpoint(manifest, 1, offset);
   }
 
   private static void addCheckpoint(CheckpointCatalog target, Checkpoint checkpoint) {
