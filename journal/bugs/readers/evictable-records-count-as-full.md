@@ -10,6 +10,4 @@ A reader in that state asks for no checkpoint, and the refusals stop the log's g
 **Fix.** A sweep reports whether its bucket has a partition of a system table or one that is too large. Only the records of those buckets, and the evicted hashes, count against the limit (`KeptPartitions`).
 The buckets share their allocators, so each gets the store's size in proportion to its resident records. The error shrinks as the other partitions leave. Dirty partitions count their headers too.
 
-**Not fixed.** Nothing bounds what held reads keep, so that `getAll` still takes a reader to 310% of its limit, and commits can get `OVERLOADED` meanwhile (`held-reads-exceed-memory-limit`).
-
 **Tests.** `EvictableMemoryScenarioTest`. Both reproductions pass.

@@ -65,6 +65,22 @@ class ColdWriteScenarioTest {
   }
 
   @Test
+  void boundsMemoryOfLoadsForWrites() {
+    cluster.holdMessages(DigestReply.class).setDelay(Duration.ofMillis(200).toNanos());
+    commitWrites(writes ->
+        IntStream.range(0, PARTITION_COUNT)
+            .forEach(partition -> writes.put(createKey(partition, "small"), new byte[1])));
+
+    for (int count = 0; count < 1000; count++) {
+      cluster.runFor(Duration.ofMillis(5));
+      for (SimulatedNode reader : readers) {
+        assertThat(reader.getMetric("reader_used_bytes"))
+            .isLessThan(reader.getMetric("reader_memory_limit_bytes") * 5 / 4);
+      }
+    }
+  }
+
+  @Test
   void keepsStateAfterCheckpointWithoutDeferredWrite() {
     runCheckpointDuringWrite(/* partition= */ PARTITION_COUNT);
     cluster.runFor(Duration.ofSeconds(15));

@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -8,17 +9,23 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.FileMessage.FileData;
+import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers above their memory limit, all of whose records can be evicted. */
 class EvictableMemoryScenarioTest {
@@ -41,23 +48,71 @@ class EvictableMemoryScenarioTest {
   @Test
   void reportsNoFullMemoryWhilePartitionsWithLongKeysAwaitCheckpoint() {
     cluster.holdMessages(DigestReply.class).setDelay(Duration.ofMillis(500).toNanos());
-    putRecords();
+    var _ = putRecords();
 
     assertThat(measureMaxUsedBytes()).isGreaterThan(LIMIT_BYTES);
     cluster.runFor(Duration.ofSeconds(20));
     assertThat(readers).allMatch(node -> node.getMetric("reader_used_bytes") < LIMIT_BYTES);
   }
 
-  /** The read holds what has arrived until all of its partitions are resident. */
   @Test
-  void reportsNoFullMemoryWhileReadHoldsPartitions() {
-    assertThat(measureHeldRead()).isGreaterThan(LIMIT_BYTES);
+  void boundsMemoryOfHeldRead() {
+    evictRecords(/* fileDelay= */ Duration.ofMillis(30));
+    var read = client.runReadOnly(OPTIONS, view -> view.getAll(keys));
+
+    assertThat(measureMaxUsedBytes()).isLessThan(LIMIT_BYTES);
+    assertThat(cluster.waitForResult(read).value()).allMatch(Optional::isPresent);
   }
 
   @Test
-  @ExpectedToFail(value = "held-reads-exceed-memory-limit", withExceptions = AssertionError.class)
-  void boundsMemoryOfHeldRead() {
-    assertThat(measureHeldRead()).isLessThan(LIMIT_BYTES * 5 / 4);
+  void boundsMemoryOfHeldComparison() {
+    long version = evictRecords(/* fileDelay= */ Duration.ofMillis(5));
+    Map<Key, Long> versions = new LinkedHashMap<>();
+    keys.forEach(key -> versions.put(key, version));
+    var commit =
+        client.commitConditionally(OPTIONS, versions, writes -> writes.delete(keys.getFirst()));
+
+    assertThat(measureMaxUsedBytes()).isLessThan(LIMIT_BYTES);
+    cluster.waitForResult(commit);
+  }
+
+  /** A reader writes no checkpoint before it has loaded its shard. */
+  @Test
+  void refusesPutsAsOverloadWhileLoadingReadersLackMemory() {
+    var _ = putRecords();
+    cluster.runFor(Duration.ofSeconds(10));
+    MessageRule delayedData = cluster.holdMessages(FileData.class);
+    delayedData.setDelay(Duration.ofMillis(200).toNanos());
+    readers.forEach(SimulatedNode::kill);
+    readers.forEach(SimulatedNode::start);
+    cluster.waitUntil(
+        () -> readers.stream().allMatch(node -> node.getHealth().reader().isReaderServing()),
+        Duration.ofSeconds(10));
+    Key partition = Key.of("seats", "section");
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, 0, 0);
+    var read = new ShardRead(1, new ReadRequest(1, Priority.NORMAL, selector, List.of(partition)));
+    readers.forEach(node -> cluster.getOperator().sendRequest(node.getId(), _ -> read));
+    cluster.runFor(Duration.ofMillis(500));
+    delayedData.releaseMessages();
+    MessageRule heldData = cluster.holdMessages(FileData.class);
+
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 40; index++) {
+                cluster.waitForResult(putRecord(partition.withSortKey(new byte[index]), 4000));
+                cluster.runFor(Duration.ofMillis(100));
+              }
+            })
+        .hasMessageContaining("the checkpoint that frees them is behind");
+
+    assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
+    assertThat(measureMaxUsedBytes()).isBetween(LIMIT_BYTES, LIMIT_BYTES * 5 / 4);
+    heldData.releaseMessages();
+    cluster.pollUntil(
+        "the readers have loaded",
+        () -> readers.stream().allMatch(node -> node.getMetric("reader_loading") == 0));
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.waitForResult(putRecord(partition, 1));
   }
 
   @Test
@@ -99,12 +154,12 @@ class EvictableMemoryScenarioTest {
     }
   }
 
-  private long measureHeldRead() {
-    putRecords();
+  /** Returns their version. */
+  private long evictRecords(Duration fileDelay) {
+    long version = putRecords();
     cluster.runFor(Duration.ofSeconds(10));
-    cluster.holdMessages(FileData.class).setDelay(Duration.ofMillis(30).toNanos());
-    var _ = client.runReadOnly(OPTIONS, view -> view.getAll(keys));
-    return measureMaxUsedBytes();
+    cluster.holdMessages(FileData.class).setDelay(fileDelay.toNanos());
+    return version;
   }
 
   /** Fails if a reader reports a full memory meanwhile. */
@@ -120,10 +175,20 @@ class EvictableMemoryScenarioTest {
     return maxUsedBytes;
   }
 
-  private void putRecords() {
-    cluster.waitForResult(
-        client.commitConditionally(
-            OPTIONS, List.of(), writes -> keys.forEach(key -> writes.put(key, new byte[1]))));
+  private long putRecords() {
+    return cluster
+        .waitForResult(
+            client.commitConditionally(
+                OPTIONS, List.of(), writes -> keys.forEach(key -> writes.put(key, new byte[1]))))
+        .position()
+        .value();
+  }
+
+  private CompletableFuture<?> putRecord(Key key, int valueBytes) {
+    return client.commitConditionally(
+        OPTIONS.withTimeout(Duration.ofSeconds(2)),
+        List.of(),
+        writes -> writes.put(key, new byte[valueBytes]));
   }
 
   /** Only the memory causes checkpoints. */

@@ -12,10 +12,11 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A transaction stays open for a few seconds, while other clients only insert new partitions. */
+/** A transaction stays open for a few seconds, while other clients write other partitions. */
 class SnapshotEvictionScenarioTest {
   private static final int RECORD_COUNT = 100;
   private static final int RECORD_BYTES = 40_000;
+  private static final long FITTING_LIMIT_BYTES = 4_220_000;
 
   @Test
   void keepsSnapshotBelowMemoryLimit() {
@@ -23,19 +24,41 @@ class SnapshotEvictionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "eviction-shortens-snapshots", withExceptions = AssertionError.class)
   void keepsSnapshotAtMemoryLimit() {
     assertThat(readAfterInserts(/* limitBytes= */ RECORD_COUNT * RECORD_BYTES / 4)).isEmpty();
   }
 
-  /** Returns the reason for which the transaction's second read fails. */
+  /** The data ends at 97% of the limit. */
+  @Test
+  void keepsSnapshotWhileOverwrittenPartitionsFit() {
+    assertThat(readAfterWrites(FITTING_LIMIT_BYTES, /* overwritesRecords= */ true)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "eviction-shortens-snapshots", withExceptions = AssertionError.class)
+  void keepsSnapshotWhileOverwrittenPartitionsExceedMemory() {
+    assertThat(readAfterWrites(RECORD_COUNT * RECORD_BYTES / 4, /* overwritesRecords= */ true))
+        .isEmpty();
+  }
+
   private static Optional<NotAppliedException.Reason> readAfterInserts(long limitBytes) {
+    return readAfterWrites(limitBytes, /* overwritesRecords= */ false);
+  }
+
+  /**
+   * Returns the reason for which the transaction's second read fails. The overwritten values are
+   * tiny, so they end no snapshot.
+   */
+  private static Optional<NotAppliedException.Reason> readAfterWrites(
+      long limitBytes, boolean overwritesRecords) {
     ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0).withProductionSizes();
     try (var cluster =
         SimulatedCluster.startCluster(
             1, spec.withSettings(spec.settings().withReaderMemoryLimit(limitBytes)))) {
       var client = new ScenarioClient(cluster);
-      client.commitRecord(RECORD_COUNT, 1);
+      for (int index = overwritesRecords ? 0 : RECORD_COUNT; index <= RECORD_COUNT; index++) {
+        client.commitRecord(index, 1);
+      }
       AsyncTransaction transaction =
           client
               .getApi()
@@ -46,7 +69,8 @@ class SnapshotEvictionScenarioTest {
         age = age.plus(client.commitRecord(index, RECORD_BYTES)).plusMillis(50);
         cluster.runFor(Duration.ofMillis(50));
       }
-      assertThat(age).isLessThan(Duration.ofSeconds(30));
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(age).isLessThan(Duration.ofSeconds(28));
       try {
         cluster.waitForResult(transaction.get(Key.of("seats", "b")));
         return Optional.empty();

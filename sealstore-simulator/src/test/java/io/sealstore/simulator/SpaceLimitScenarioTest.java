@@ -302,6 +302,27 @@ class SpaceLimitScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "large-partitions-stay-in-memory",
+      withExceptions = CompletionException.class)
+  void overwritesRecordWhileOneReaderOfItsShardIsFull() {
+    ClusterSpec spec = FullMemoryScenarioTest.withoutEviction(SPEC, Long.MAX_VALUE);
+    int unevictableBytes = 10_000;
+    try (var cluster = SimulatedCluster.startCluster(1, spec)) {
+      var client = new ScenarioClient(cluster);
+      for (int index = 0; index < 10; index++) {
+        client.commitRecord(index, unevictableBytes);
+      }
+      SimulatedNode reader = cluster.getNode("reader-0");
+      reader.restartWithMemoryLimit(5L * unevictableBytes);
+      cluster.waitUntil(() -> reader.getHealth().reader().isMemoryFull(), RECOVERY_TIMEOUT);
+      cluster.runFor(Duration.ofSeconds(1));
+
+      client.commitRecord(0, unevictableBytes);
+    }
+  }
+
   /** The replicas do not know that they share it, as in containers. */
   @Test
   void deletesRecordsThatFillSharedVolume() {

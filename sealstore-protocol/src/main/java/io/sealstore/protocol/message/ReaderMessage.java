@@ -2,6 +2,7 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
@@ -43,7 +44,8 @@ public sealed interface ReaderMessage extends Message {
    * isMemoryFull}, gateways refuse new puts into those buckets. {@code logTimeMillis} is that of
    * the snapshot. Gateways advance log time once {@code dueMillis} has passed. No present record
    * expires before then, and while a purge is outstanding it is at most the log time (rule 13).
-   * While {@code isLoading}, a read may wait for the reader's disk.
+   * While {@code isLoading}, a read may wait for the reader's disk. Gateways refuse {@code
+   * slowdownPercent} of the puts into the buckets as an overload, until a checkpoint frees memory.
    */
   @WireId(44)
   record ReaderProgress(
@@ -53,8 +55,21 @@ public sealed interface ReaderMessage extends Message {
       BucketRange buckets,
       long logTimeMillis,
       long dueMillis,
-      boolean isLoading)
-      implements ReaderMessage {}
+      boolean isLoading,
+      @Since(value = 6, isIgnorable = true) int slowdownPercent)
+      implements ReaderMessage {
+    /** Without a slowdown. */
+    public ReaderProgress(
+        long snapshot,
+        boolean isServing,
+        boolean isMemoryFull,
+        BucketRange buckets,
+        long logTimeMillis,
+        long dueMillis,
+        boolean isLoading) {
+      this(snapshot, isServing, isMemoryFull, buckets, logTimeMillis, dueMillis, isLoading, 0);
+    }
+  }
 
   /**
    * One outcome per record of the batch, whose entry the reader has applied at {@code offset} and

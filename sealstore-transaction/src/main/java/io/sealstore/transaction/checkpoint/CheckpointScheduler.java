@@ -60,9 +60,6 @@ final class CheckpointScheduler {
   /** Of the shard. It exceeds the mean rate of rewrites, so few slices reach the highest limits. */
   private static final double MAX_REWRITTEN_SHARE = 1 / 16.0;
 
-  /** Bounds the burst after a stall. */
-  private static final int MAX_CREDIT_STEPS = 16;
-
   private final NodeContext context;
   private final Environment environment;
   private final CheckpointSettings settings;
@@ -79,6 +76,7 @@ final class CheckpointScheduler {
   private final FilePublisher publisher;
   private final ConfirmingAppender discards;
   private final OnDemandTimer stepTimer;
+  private final CopyCredit credit;
   private final Metrics.Counter startCounter;
   private final Metrics.Counter takeoverCounter;
   private final Metrics.Counter abandonCounter;
@@ -105,10 +103,6 @@ final class CheckpointScheduler {
 
   /** The records that this reader has yet to examine for the current checkpoint. */
   private double dueBytes;
-
-  private double creditBytes;
-  private long creditedNanos;
-  private LogPoint creditedPoint = new LogPoint(0, 0);
 
   CheckpointScheduler(
       NodeContext context,
@@ -137,7 +131,9 @@ final class CheckpointScheduler {
     this.publisher = new FilePublisher(context, appender);
     this.discards = new ConfirmingAppender(appender);
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
+    this.credit = new CopyCredit(settings);
     this.pace = createPace(/* hasEvictedRecords= */ false);
+    environment.addShutdownHandler(() -> writers.forEach(CheckpointWriter::releaseMemory));
     Metrics metrics = environment.getMetrics();
     this.startCounter = metrics.getCounter("checkpoint_starts", "Slices and tables started");
     this.takeoverCounter =
@@ -214,7 +210,8 @@ final class CheckpointScheduler {
             ? 0
             : Math.max(
                 pace.computeSlowdownPercent(catalog.getBase(BucketRange.ALL).getStart(), now),
-                currentEvictor.get().computeSlowdownPercent());
+                // From version 6 on, gateways slow only this shard's puts down.
+                getClusterVersion() < 6 ? currentEvictor.get().computeSlowdownPercent() : 0);
     boolean canWrite = canWrite(now);
     checkTables(now, canWrite);
     checkSlices(now, canWrite);
@@ -246,7 +243,7 @@ final class CheckpointScheduler {
         writer.allowManifest();
       }
     }
-    creditBytes = 0; // What a late checkpoint has left would start the next one with a burst.
+    credit.clearBytes(); // What a late checkpoint has left would start the next one with a burst.
     tablesDuePoint = null;
     slicesDuePoint = getAppliedPoint();
     boolean isLate = countTableAge(slicesDuePoint) > CheckpointPace.DEADLINE_INTERVALS;
@@ -336,7 +333,7 @@ final class CheckpointScheduler {
   }
 
   private boolean needsRevision(long grownBytes) {
-    return context.layouts().getLayout().clusterVersion() >= FileManifest.REVISION_VERSION
+    return getClusterVersion() >= FileManifest.REVISION_VERSION
         && !diskPressure.isFull()
         && currentEvictor.get().needsCheckpoint(grownBytes);
   }
@@ -401,7 +398,7 @@ final class CheckpointScheduler {
     return ranges.mapToLong(currentState.get()::estimateRecordBytes).sum();
   }
 
-  /** It must also have more slices left than it may be writing. */
+  /** It must also have more slices left than it may be writing. It may have more memory. */
   private boolean isOwnerSlow(Share share, long shareDueBytes, LogPoint now) {
     long shareBytes = currentState.get().estimateRecordBytes(share.buckets);
     double remainingIntervals = countRemainingIntervals(now);
@@ -409,7 +406,8 @@ final class CheckpointScheduler {
         remainingIntervals > 0
             ? shareBytes * remainingIntervals / countRemainingIntervals(slicesDuePoint)
             : 0;
-    return shareDueBytes > Math.max(pacedBytes, dueBytes) + MAX_SHARE_LAG * shareBytes
+    double maxDueBytes = Math.max(currentEvictor.get().isUrgent() ? 0 : pacedBytes, dueBytes);
+    return shareDueBytes > maxDueBytes + MAX_SHARE_LAG * shareBytes
         && share.hasWaited(Timing.RETRY_INTERVAL_NANOS) // Early slices may be about to appear.
         && createPlanner().listSlices(share.buckets, /* postponesRewrites= */ false).size()
             > MAX_WRITER_COUNT;
@@ -429,7 +427,7 @@ final class CheckpointScheduler {
 
   /** Only a complete checkpoint frees an abandoned upload, so full disks risk one at a time. */
   private boolean canAddWriter() {
-    if (diskPressure.isFull()) {
+    if (diskPressure.isFull() || !currentEvictor.get().hasRoomForSlices()) {
       return writers.isEmpty();
     }
     return writers.stream().noneMatch(writer -> writer.getPhase() == Phase.COPYING)
@@ -480,15 +478,14 @@ final class CheckpointScheduler {
 
   private void addWriter(Share share, FileManifest plan, FileCopy copy) {
     if (writers.isEmpty()) {
-      creditedNanos = environment.getNanoTime();
-      creditedPoint = getAppliedPoint();
+      credit.skipTo(environment.getNanoTime(), getAppliedPoint());
     }
     LongConsumer onProgress =
         visitedBytes -> {
-          creditBytes -= visitedBytes;
+          credit.spendBytes(visitedBytes);
           stepTimer.arm(0);
         };
-    int version = context.layouts().getLayout().clusterVersion();
+    int version = getClusterVersion();
     var writer =
         new CheckpointWriter(environment, compressor, settings, plan, copy, version, onProgress);
     if (plan.holdsTables() || !hasEarlySlices()) {
@@ -515,8 +512,8 @@ final class CheckpointScheduler {
       if (writer.getPhase() != Phase.COPYING) {
         continue;
       }
-      if ((creditBytes < 0 && !writer.getPlan().holdsTables())
-          || !writer.continueCopy(isPaced ? creditBytes : Double.POSITIVE_INFINITY)) {
+      if ((credit.getBytes() < 0 && !writer.getPlan().holdsTables())
+          || !writer.continueCopy(isPaced ? credit.getBytes() : Double.POSITIVE_INFINITY)) {
         stepTimer.arm(Timing.STEP_DELAY_NANOS);
       }
     }
@@ -535,18 +532,13 @@ final class CheckpointScheduler {
     LogPoint now = getAppliedPoint();
     double remainingIntervals = countRemainingIntervals(now);
     boolean isPaced = remainingIntervals > 0 && hasPace();
-    if (!isPaced) {
-      creditBytes = 0;
+    if (isPaced) {
+      double intervals = pace.countIntervals(credit.getPoint(), now);
+      credit.addBytes(nowNanos, dueBytes * intervals / remainingIntervals);
     } else {
-      double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
-      double pacedBytes = dueBytes * pace.countIntervals(creditedPoint, now) / remainingIntervals;
-      creditBytes =
-          Math.min(
-              creditBytes + Math.max(idleBytes, pacedBytes),
-              (double) MAX_CREDIT_STEPS * settings.stepBytes());
+      credit.clearBytes();
     }
-    creditedNanos = nowNanos;
-    creditedPoint = now;
+    credit.skipTo(nowNanos, now);
     return isPaced;
   }
 
@@ -591,6 +583,10 @@ final class CheckpointScheduler {
         stepTimer.arm(0);
       });
     }
+  }
+
+  private int getClusterVersion() {
+    return context.layouts().getLayout().clusterVersion();
   }
 
   private LogPoint getAppliedPoint() {

@@ -184,7 +184,12 @@ final class CheckpointWriter {
     if (publication != null) {
       publication.close();
     }
-    compressor.submitTask(builder::close);
+    releaseMemory();
+  }
+
+  /** The compressor may still be adding to the file, or may have stopped. */
+  void releaseMemory() {
+    builder.close();
   }
 
   private long getElapsedMillis() {

@@ -16,6 +16,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Worker;
+import io.sealstore.transaction.checkpoint.LoadShares.Use;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.store.ChangeCursor;
 import io.sealstore.transaction.store.ColdPartitions;
@@ -196,7 +197,15 @@ public final class Checkpoints implements PartitionSource {
   }
 
   @Override
-  public void requestPartition(long partitionHash) {
+  public @Nullable Runnable tryHoldPartition(long partitionHash) {
+    Runnable release = getEvictor().getLoader().tryHoldPartition(partitionHash);
+    if (release != null) {
+      requestPartition(partitionHash);
+    }
+    return release;
+  }
+
+  private void requestPartition(long partitionHash) {
     ColdPartitions partitions = getState().coldPartitions();
     if (!partitions.isResident(partitionHash)) {
       getEvictor().getLoader().requestPartition(partitionHash);
@@ -216,7 +225,7 @@ public final class Checkpoints implements PartitionSource {
 
   @Override
   public void requestBuckets(BucketRange range) {
-    var _ = getEvictor().getLoader().requestBuckets(range, /* isRequired= */ false);
+    var _ = getEvictor().getLoader().requestBuckets(range, Use.TABLE_SCAN);
   }
 
   @Override
@@ -224,9 +233,16 @@ public final class Checkpoints implements PartitionSource {
     getEvictor().recordRead(partitionHash);
   }
 
-  /** Returns whether an excess over the memory limit will end soon, without any delete. */
+  /** Returns whether checkpoints and eviction can end an excess over the memory limit. */
   public boolean canFreeMemory() {
-    return evictor != null && evictor.canFreeMemory(/* canSlowDown= */ fileLoader == null);
+    return evictor != null && evictor.canFreeMemory();
+  }
+
+  /** Returns the share of the puts into this shard that gateways should refuse, from 0 to 100. */
+  public int computeSlowdownPercent() {
+    int percent = evictor == null ? 0 : evictor.computeSlowdownPercent();
+    // A restore's scans keep the memory at its limit.
+    return fileLoader == null || percent == 100 ? percent : 0;
   }
 
   /** Must be called in every flush. */
@@ -371,7 +387,14 @@ public final class Checkpoints implements PartitionSource {
         };
     PartialStore store = listener.startLoading();
     getEvictor().followRestore(store, currentPlan.getFirstServedOffset());
-    fileLoader = new FileLoader(loadServices, currentPlan, getState(), store, loadListener);
+    fileLoader =
+        new FileLoader(
+            loadServices,
+            currentPlan,
+            getState(),
+            store,
+            evictionSettings.getMaxSliceBytes(),
+            loadListener);
     progress.startRestore(catalog.getAnchorOffset());
     updateTrimHold();
     fileLoader.startLoading(firstLoadedBuckets.get());

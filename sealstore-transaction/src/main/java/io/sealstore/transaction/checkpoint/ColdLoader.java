@@ -5,6 +5,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.LayerFetcher.Fetch;
+import io.sealstore.transaction.checkpoint.LoadShares.Use;
 import io.sealstore.transaction.file.HashRange;
 import io.sealstore.transaction.file.RecordBuffer;
 import io.sealstore.transaction.store.ColdPartitions;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads evicted partitions: for reads, for their deferred writes, before their records expire, and
@@ -24,16 +26,18 @@ final class ColdLoader {
   /** The lookups of reads. Their queue outlasts the reads that time out. */
   private static final int MAX_LOOKUP_COUNT = 1 << 16;
 
-  /** The lookups for deferred writes and purges. They do not queue behind those of reads. */
+  /** The lookups of each use other than reads. They do not queue behind those of reads. */
   private static final int MAX_BACKGROUND_LOOKUP_COUNT = 32;
 
   /** So many may run while they delay no lookup of a read. */
   private static final int MAX_SMALL_LOOKUP_COUNT = 256;
 
+  /** The scans of each use. */
   private static final int MAX_SCAN_COUNT = 3;
+
   private static final int STEPS_PER_SCAN = 16;
 
-  /** Whether the loads of all due partitions have started, or what the next one waits for. */
+  /** Whether all due loads have started, or what the next one waits for. */
   enum DueLoads {
     STARTED,
     LACK_LOOKUPS,
@@ -58,6 +62,7 @@ final class ColdLoader {
   private final LayerFetcher fetcher;
   private final CheckpointedState state;
   private final ColdPartitions partitions;
+  private final LoadShares shares;
   private final Listener listener;
   private final Metrics.Counter lookupCounter;
   private final Metrics.Counter scanCounter;
@@ -73,13 +78,6 @@ final class ColdLoader {
   private final BitSet scannedBuckets = new BitSet();
   private final Map<Long, Fetch> lookupsByHash = new LinkedHashMap<>();
   private final Map<BucketRange, Fetch> scansByBuckets = new LinkedHashMap<>();
-  private int backgroundLookupCount;
-
-  /** The estimated size of what the scans and the background lookups will add to the memory. */
-  private long loadingBytes;
-
-  private int nextDeferredBucket;
-  private int nextDueBucket;
   private boolean isStopped;
 
   ColdLoader(
@@ -88,6 +86,7 @@ final class ColdLoader {
       CheckpointCatalog catalog,
       LayerFetcher fetcher,
       CheckpointedState state,
+      LoadShares shares,
       Listener listener) {
     this.settings = settings;
     this.catalog = catalog;
@@ -95,6 +94,7 @@ final class ColdLoader {
     this.state = state;
     this.partitions = state.coldPartitions();
     this.bases = new BucketBases(catalog, partitions);
+    this.shares = shares;
     this.listener = listener;
     this.lookupCounter = FileLoader.getLookupCounter(metrics);
     this.scanCounter = getScanCounter(metrics);
@@ -104,40 +104,57 @@ final class ColdLoader {
     return metrics.getCounter("reader_file_scans", "Ranges of evicted buckets that were loaded");
   }
 
+  /** See {@link PartitionSource#tryHoldPartition}. It starts no lookup. */
+  @Nullable Runnable tryHoldPartition(long partitionHash) {
+    long sizeBytes = partitions.getMaxLoadBytes(partitionHash);
+    boolean hasRoom =
+        hasRoomBeyondLimit()
+            ? shares.hasRoom(Use.READ, sizeBytes)
+            : shares.getReservedBytes(Use.READ) == 0;
+    // So no read omits a partition that only a restore has yet to load, as of a system table.
+    return hasRoom || sizeBytes == 0 || shares.isHeld(partitionHash)
+        ? shares.holdPartition(partitionHash, sizeBytes)
+        : null;
+  }
+
   /** Loads the evicted partition with {@code partitionHash} for a read. */
   void requestPartition(long partitionHash) {
     if (lookupsByHash.size() < MAX_LOOKUP_COUNT
         && (!partitions.isStalled() || !hasDeferredWrite(partitionHash))) {
-      startLookup(partitionHash, /* isBackground= */ false);
+      startLookup(partitionHash, Use.READ);
     }
   }
 
   /**
    * Starts to load the first of {@code buckets} that need it, if there is room.
    *
-   * @param isRequired whether a checkpoint needs them, which makes their writes evictable
    * @return the size of the buckets that it has started
    */
-  long requestBuckets(BucketRange buckets, boolean isRequired) {
+  long requestBuckets(BucketRange buckets, Use use) {
     int from = buckets.from();
     while (from < buckets.to() && !needsScan(from)) {
       from++;
     }
-    if (from == buckets.to() || scansByBuckets.size() == MAX_SCAN_COUNT || !listener.hasRoom()) {
+    if (from == buckets.to()
+        || shares.getShare(use).scanCount == MAX_SCAN_COUNT
+        || !(use == Use.CHECKPOINT ? hasRoomBeyondLimit() : listener.hasRoom())
+        || !shares.hasRoom(use, estimateBucketBytes(from))) {
       return 0;
     }
-    boolean mayLoadWrites = isRequired || !partitions.isStalled();
+    // The checkpoint makes the writes evictable.
+    boolean mayLoadWrites = use == Use.CHECKPOINT || !partitions.isStalled();
     int to = from;
     long sizeBytes = 0;
     while (to < buckets.to()
         && sizeBytes < (long) STEPS_PER_SCAN * settings.stepBytes()
+        && (to == from || sizeBytes + estimateBucketBytes(to) <= shares.getFreeBytes(use))
         && !scannedBuckets.get(to)
         && (mayLoadWrites || partitions.getFirstDeferredPosition(to) == ColdPartitions.NO_POSITION)
         && (partitions.isBucketResident(to) || bases.haveSameSource(from, to))) {
       sizeBytes += estimateBucketBytes(to++);
     }
     if (to > from) {
-      startScan(new BucketRange(from, to), sizeBytes);
+      startScan(new BucketRange(from, to), sizeBytes, use);
     }
     return sizeBytes;
   }
@@ -170,41 +187,36 @@ final class ColdLoader {
     if (!awaitedBuckets.isEmpty()) {
       loadAwaitedBuckets();
     }
-    int startBucket = nextDeferredBucket;
-    if (loadDeferredWrites(startBucket, BucketRange.BUCKET_COUNT)) {
-      var _ = loadDeferredWrites(0, startBucket);
+    if (hasRoomBeyondLimit()) {
+      loadDeferredWrites(Use.CHECKPOINT);
+    }
+    if (!partitions.isStalled()) {
+      loadDeferredWrites(Use.WRITE);
     }
   }
 
   /**
    * Starts to load the partitions with a record that expires by {@code timeMillis}.
    *
-   * @param maxBytes bounds these loads together with the running ones
-   * @param admitsOne whether one partition may exceed {@code maxBytes} if no other load runs
+   * @param maxBytes bounds these loads together with the running ones of purges
+   * @param admitsOne whether one load may exceed {@code maxBytes} if none of those runs
    */
   DueLoads loadDuePartitions(long timeMillis, long maxBytes, boolean admitsOne) {
+    LoadShares.Share share = shares.getShare(Use.PURGE);
     for (int count = 0; count < BucketRange.BUCKET_COUNT; count++) {
-      int bucket = nextDueBucket;
+      int bucket = share.nextBucket;
       if (needsScan(bucket) && partitions.getDueMillis(bucket) <= timeMillis) {
-        if (!canStartLookup()) {
+        if (!canStartLookup(share)) {
           return DueLoads.LACK_LOOKUPS;
         }
-        long freeBytes = maxBytes - loadingBytes;
-        long maxCount =
-            estimateBucketBytes(bucket) <= freeBytes
-                ? MAX_BACKGROUND_LOOKUP_COUNT
-                : Math.clamp(
-                    freeBytes / estimatePartitionBytes(bucket),
-                    admitsOne && loadingBytes == 0 ? 1 : 0,
-                    MAX_BACKGROUND_LOOKUP_COUNT - 1);
-        if (maxCount == 0) {
-          return DueLoads.LACK_MEMORY;
-        }
-        var batch = new LookupBatch(bucket, maxCount);
+        var batch = new LookupBatch(bucket, Use.PURGE, maxBytes, admitsOne);
         partitions.visitDueHashes(bucket, timeMillis, batch::addHash);
-        batch.startLoading(/* isRequired= */ false);
+        DueLoads result = batch.startLoading();
+        if (result != DueLoads.STARTED) {
+          return result;
+        }
       }
-      nextDueBucket = (bucket + 1) % BucketRange.BUCKET_COUNT;
+      share.nextBucket = (bucket + 1) % BucketRange.BUCKET_COUNT;
     }
     return DueLoads.STARTED;
   }
@@ -218,35 +230,51 @@ final class ColdLoader {
 
   private void loadAwaitedBuckets() {
     for (int bucket : awaitedBuckets.stream().toArray()) {
-      var _ = requestBuckets(new BucketRange(bucket, bucket + 1), /* isRequired= */ true);
+      var _ = requestBuckets(new BucketRange(bucket, bucket + 1), Use.CHECKPOINT);
       awaitedBuckets.set(bucket, needsScan(bucket));
     }
   }
 
+  /** Above the limit, eviction must keep up only once the deferred writes are stalled. */
+  private boolean hasRoomBeyondLimit() {
+    return !partitions.isStalled() || listener.hasRoom();
+  }
+
+  private void loadDeferredWrites(Use use) {
+    int startBucket = shares.getShare(use).nextBucket;
+    if (loadDeferredWrites(use, startBucket, BucketRange.BUCKET_COUNT)) {
+      var _ = loadDeferredWrites(use, 0, startBucket);
+    }
+  }
+
   /** Returns whether further lookups can start. */
-  private boolean loadDeferredWrites(int fromBucket, int toBucket) {
+  private boolean loadDeferredWrites(Use use, int fromBucket, int toBucket) {
+    LoadShares.Share share = shares.getShare(use);
     for (int bucket = partitions.findDeferredBucket(fromBucket);
         bucket >= 0 && bucket < toBucket;
         bucket = partitions.findDeferredBucket(bucket + 1)) {
-      if (!canStartLookup()) {
-        nextDeferredBucket = bucket;
-        return false;
-      }
       boolean isRequired = partitions.getFirstDeferredPosition(bucket) <= requiredPositions[bucket];
-      if (!scannedBuckets.get(bucket)
-          && (!partitions.isStalled() || (isRequired && listener.hasRoom()))) {
-        var batch = new LookupBatch(bucket, MAX_BACKGROUND_LOOKUP_COUNT);
-        partitions.visitDeferredHashes(bucket, batch::addHash);
-        batch.startLoading(isRequired);
+      if (scannedBuckets.get(bucket) || (use == Use.CHECKPOINT && !isRequired)) {
+        continue;
+      }
+      if (!canStartLookup(share) || !tryLoadDeferredWrites(bucket, use)) {
+        share.nextBucket = bucket;
+        return false;
       }
     }
     return true;
   }
 
-  private boolean canStartLookup() {
+  private boolean tryLoadDeferredWrites(int bucket, Use use) {
+    var batch = new LookupBatch(bucket, use, Long.MAX_VALUE, /* admitsOne= */ true);
+    partitions.visitDeferredHashes(bucket, batch::addHash);
+    return batch.startLoading() == DueLoads.STARTED;
+  }
+
+  private boolean canStartLookup(LoadShares.Share share) {
     int maxCount =
         fetcher.hasFullLookupLane() ? MAX_BACKGROUND_LOOKUP_COUNT : MAX_SMALL_LOOKUP_COUNT;
-    return backgroundLookupCount < maxCount && scansByBuckets.size() < MAX_SCAN_COUNT;
+    return share.lookupCount < maxCount && share.scanCount < MAX_SCAN_COUNT;
   }
 
   private boolean hasDeferredWrite(long partitionHash) {
@@ -264,12 +292,7 @@ final class ColdLoader {
     return state.estimateRecordBytes(new BucketRange(bucket, bucket + 1));
   }
 
-  /** {@code bucket} must have an evicted partition. */
-  private long estimatePartitionBytes(int bucket) {
-    return 1 + estimateBucketBytes(bucket) / partitions.getPartitionCount(bucket);
-  }
-
-  private void startLookup(long hash, boolean isBackground) {
+  private void startLookup(long hash, Use use) {
     if (lookupsByHash.containsKey(hash)) {
       return;
     }
@@ -281,14 +304,16 @@ final class ColdLoader {
     Checkpoint source = bases.getSource(bucket);
     lookupCounter.increment();
     fetchCounts[bucket]++;
-    long sizeBytes = isBackground ? estimatePartitionBytes(bucket) : 0;
-    loadingBytes += sizeBytes;
-    backgroundLookupCount += isBackground ? 1 : 0;
+    boolean isBackground = use != Use.READ;
+    long sizeBytes = partitions.getMaxLoadBytes(hash);
+    Runnable endLoad =
+        isBackground ? shares.reserveBytes(use, sizeBytes) : shares.holdPartition(hash, sizeBytes);
+    shares.getShare(use).lookupCount++;
     PartitionLoad load = partitions.startLoad(hash);
     Runnable endLookup =
         () -> {
-          loadingBytes -= sizeBytes;
-          backgroundLookupCount -= isBackground ? 1 : 0;
+          endLoad.run();
+          shares.getShare(use).lookupCount--;
           lookupsByHash.remove(hash);
           fetchCounts[bucket]--;
           listener.handleLookupEnd(bucket);
@@ -314,14 +339,16 @@ final class ColdLoader {
             }));
   }
 
-  private void startScan(BucketRange buckets, long sizeBytes) {
-    loadingBytes += sizeBytes;
+  private void startScan(BucketRange buckets, long sizeBytes, Use use) {
+    Runnable endLoad = shares.reserveBytes(use, sizeBytes);
+    shares.getShare(use).scanCount++;
     scanCounter.increment();
     scannedBuckets.set(buckets.from(), buckets.to());
     streamBuckets(buckets).forEach(bucket -> fetchCounts[bucket]++);
     Runnable endScan =
         () -> {
-          loadingBytes -= sizeBytes;
+          endLoad.run();
+          shares.getShare(use).scanCount--;
           scansByBuckets.remove(buckets);
           scannedBuckets.clear(buckets.from(), buckets.to());
           streamBuckets(buckets).forEach(bucket -> fetchCounts[bucket]--);
@@ -403,12 +430,17 @@ final class ColdLoader {
   /** Partitions of one bucket that no read waits for. If they are many, one scan loads them. */
   private final class LookupBatch {
     private final int bucket;
-    private final long maxCount;
+    private final Use use;
+    private final long maxBytes;
+    private final boolean admitsOne;
     private final LongHashSet hashes = new LongHashSet();
 
-    LookupBatch(int bucket, long maxCount) {
-      this.maxCount = maxCount;
+    /** The last two parameters are those of {@link #loadDuePartitions}. */
+    LookupBatch(int bucket, Use use, long maxBytes, boolean admitsOne) {
       this.bucket = bucket;
+      this.use = use;
+      this.maxBytes = maxBytes;
+      this.admitsOne = admitsOne;
     }
 
     /** Returns whether it takes more. */
@@ -416,15 +448,39 @@ final class ColdLoader {
       if (!lookupsByHash.containsKey(hash)) {
         hashes.add(hash);
       }
-      return hashes.size() < maxCount;
+      return hashes.size() < MAX_BACKGROUND_LOOKUP_COUNT;
     }
 
-    void startLoading(boolean isRequired) {
-      if (hashes.size() == MAX_BACKGROUND_LOOKUP_COUNT || bases.isLost(bucket)) {
-        var _ = requestBuckets(new BucketRange(bucket, bucket + 1), isRequired);
-      } else {
-        hashes.forEachLong(hash -> startLookup(hash, /* isBackground= */ true));
+    /** Unless it has started a load, the bucket keeps its turn, so no large one is starved. */
+    DueLoads startLoading() {
+      if (bases.isLost(bucket)
+          || (hashes.size() == MAX_BACKGROUND_LOOKUP_COUNT
+              && estimateBucketBytes(bucket) <= maxBytes - shares.getReservedBytes(use))) {
+        DueLoads result = checkRoom(estimateBucketBytes(bucket));
+        if (result == DueLoads.STARTED) {
+          var _ = requestBuckets(new BucketRange(bucket, bucket + 1), use);
+        }
+        return result;
       }
+      boolean hasStarted = false;
+      for (LongHashSet.LongIterator iterator = hashes.iterator(); iterator.hasNext(); ) {
+        long hash = iterator.nextValue();
+        DueLoads result = checkRoom(partitions.getMaxLoadBytes(hash));
+        if (result != DueLoads.STARTED) {
+          return hasStarted ? DueLoads.STARTED : result;
+        }
+        startLookup(hash, use);
+        hasStarted = true;
+      }
+      return DueLoads.STARTED;
+    }
+
+    private DueLoads checkRoom(long sizeBytes) {
+      long reservedBytes = shares.getReservedBytes(use);
+      if (sizeBytes > maxBytes - reservedBytes && !(admitsOne && reservedBytes == 0)) {
+        return DueLoads.LACK_MEMORY;
+      }
+      return shares.hasRoom(use, sizeBytes) ? DueLoads.STARTED : DueLoads.LACK_LOOKUPS;
     }
   }
 }

@@ -12,7 +12,12 @@ public record EvictionSettings(
     long limitBytes, long cacheBytes, long maxPartitionBytes, long expiryLeadNanos) {
   /** Returns the size of the records that one file of a checkpoint may bring into memory. */
   long getMaxSliceBytes() {
-    return limitBytes / 8;
+    return limitBytes / 16;
+  }
+
+  /** Returns the size of the partitions that one use may be loading. */
+  long getLoadShareBytes() {
+    return limitBytes / 32;
   }
 
   /** Returns the size of the partitions that may stay in a full memory for their purges. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class Evictor {
     LOW(0.85),
     /** Also those that were read. */
     MEDIUM(0.9),
-    /** Also those that were written, which ends the snapshots before the write. */
+    /** Also those with recent inserts, and then see {@link #mayRaiseHorizon}. */
     HIGH(0.95);
 
     final double minShare;
@@ -47,11 +48,8 @@ final class Evictor {
     }
   }
 
-  /** From the limit to this share of it, commits slow down. Above it, writes stay deferred. */
+  /** From the limit to this share of it, puts slow down. Above it, writes stay deferred. */
   private static final double MAX_DIRTY_SHARE = 1.125;
-
-  /** After this time above that share, the memory is full even if a checkpoint would free it. */
-  private static final long MAX_STALL_NANOS = 3 * Timing.SETTLING_TIME_NANOS;
 
   /** Below the limit, a checkpoint has to free this share of it, after as much log. */
   private static final double MIN_CHECKPOINT_SHARE = 0.125;
@@ -90,9 +88,11 @@ final class Evictor {
   private final CheckpointedState state;
   private final ColdPartitions partitions;
   private final Listener listener;
+  private final LoadShares shares;
   private final ColdLoader loader;
   private final ReferenceBits references;
   private final OnDemandTimer stepTimer;
+  private final OnDemandTimer flushTimer;
   private final Metrics.Counter evictionCounter;
 
   /** The slices that a full copy needs. */
@@ -104,11 +104,15 @@ final class Evictor {
   /** Those of them that the pass over all buckets has yet to visit. */
   private final BitSet unvisitedBuckets = new BitSet();
 
+  /** Above the limit, the buckets in which the hand has passed something that was in use. */
+  private final BitSet skippedBuckets = new BitSet();
+
   /** The buckets that scans have loaded. They go first, so that scans displace little else. */
   private final Queue<Integer> scannedBuckets = new ArrayDeque<>();
 
   private final KeptPartitions kept = new KeptPartitions();
   private IntPredicate isBucketLoaded = _ -> true;
+  private LongSupplier restoreDeferredBytes = () -> 0;
   private @Nullable EvictionSweep sweep;
   private Pressure pressure = Pressure.NONE;
   private int nextBucket;
@@ -118,13 +122,15 @@ final class Evictor {
   private long passFreedBytes;
   private long passStepCount;
   private long nextPassNanos;
-  private long stallNanos;
   private boolean isFullPass;
   private boolean isMeasuring;
   private boolean isSweepOutOfTurn;
 
   /** Whether the last pass found that the unevictable data alone exceeds the limit. */
   private boolean isStuck;
+
+  /** Whether the data exceeds the limit, and a whole pass has not ended the highest pressure. */
+  private boolean lacksOldPartitions;
 
   private boolean isStopped;
   private boolean isCorrupt;
@@ -144,6 +150,7 @@ final class Evictor {
     this.state = state;
     this.partitions = state.coldPartitions();
     this.listener = listener;
+    this.shares = new LoadShares(settings.getLoadShareBytes(), this::requestMeasurement);
     this.loader =
         new ColdLoader(
             services.metrics(),
@@ -151,9 +158,11 @@ final class Evictor {
             catalog,
             services.fetcher(),
             state,
+            shares,
             new LoadListener());
     this.references = new ReferenceBits(buckets, settings.cacheBytes());
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
+    this.flushTimer = new OnDemandTimer(environment, () -> {});
     this.evictionCounter = getEvictionCounter(services.metrics());
     this.nextPassNanos = environment.getNanoTime();
   }
@@ -172,15 +181,9 @@ final class Evictor {
     return getUsedShare() <= MAX_DIRTY_SHARE;
   }
 
-  /**
-   * Returns whether an excess over the limit will end soon, without any delete.
-   *
-   * @param canSlowDown whether the reader reports {@link #computeSlowdownPercent}
-   */
-  boolean canFreeMemory(boolean canSlowDown) {
-    return !isStuck
-        && (hasRoomForWrites()
-            || (canSlowDown && environment.getNanoTime() - stallNanos < MAX_STALL_NANOS));
+  /** Returns whether checkpoints and eviction can end an excess over the limit. */
+  boolean canFreeMemory() {
+    return !isStuck;
   }
 
   /** Returns false while eviction has to make room for further loads. */
@@ -210,12 +213,17 @@ final class Evictor {
         || (!hasRoomForWrites() && partitions.getDeferredBytes() > 0);
   }
 
-  /** Returns the share of the commits that gateways should refuse, from 0 to 100. */
+  /** Returns the share of the puts into this shard that gateways should refuse, from 0 to 100. */
   int computeSlowdownPercent() {
     double excess = (getUsedShare() - 1) / (MAX_DIRTY_SHARE - 1);
-    return canFreeMemory(/* canSlowDown= */ true) && isUrgent()
+    return !isStuck && (isUrgent() || !hasRoomForWrites())
         ? (int) (100 * Math.clamp(excess, 0, 1))
         : 0;
+  }
+
+  /** Returns false while the partitions that one slice has loaded must leave before the next. */
+  boolean hasRoomForSlices() {
+    return hasRoomForWrites() || partitions.getDeferredBytes() == 0;
   }
 
   long getMaxSliceBytes() {
@@ -229,11 +237,13 @@ final class Evictor {
   /** Restricts eviction to the buckets that a restore has loaded into {@code store}. */
   void followRestore(PartialStore store, long restoredOffset) {
     isBucketLoaded = store::isBucketLoaded;
+    restoreDeferredBytes = store::getDeferredBytes;
     store.setBucketListener(bucket -> handleRestoredBucket(bucket, restoredOffset));
   }
 
   void finishRestore() {
     isBucketLoaded = _ -> true;
+    restoreDeferredBytes = () -> 0;
   }
 
   void pinBuckets(BucketRange range) {
@@ -270,6 +280,10 @@ final class Evictor {
 
   /** Must be called in every flush. */
   void continueLoading() {
+    if (shares.hasEndedLoads() && !isMeasuring) {
+      requestMeasurement();
+      flushTimer.arm(0); // The store runs its queries in a flush.
+    }
     if (partitions.getPartitionCount() > 0) {
       loader.loadDeferredWrites();
       if (dueLoads == DueLoads.LACK_LOOKUPS) {
@@ -322,6 +336,9 @@ final class Evictor {
     if (!listener.canPurge()) {
       return 0;
     }
+    if (!hasRoomForWrites() && kept.getDueBytes() > 0) {
+      return kept.getDueBytes(bucket);
+    }
     return pressure == Pressure.HIGH
         ? getFreeDueBytes() + kept.getDueBytes(bucket)
         : Long.MAX_VALUE;
@@ -337,16 +354,23 @@ final class Evictor {
 
   /** Does not wait for the store, so that the event loop and the worker keep overlapping. */
   private void requestMeasurement() {
-    if (!isMeasuring) {
+    if (!isMeasuring && !isStopped) {
       isMeasuring = true;
-      partitions.submitMeasurement(sizeBytes -> {
-        isMeasuring = false;
-        if (!isStopped) {
-          setUsedBytes(sizeBytes);
-        }
-        armStep();
-      });
+      shares.startMeasurement();
+      partitions.submitMeasurement(this::handleMeasurement);
     }
+  }
+
+  private void handleMeasurement(long sizeBytes) {
+    isMeasuring = false;
+    if (isStopped) {
+      return;
+    }
+    setUsedBytes(sizeBytes);
+    if (shares.finishMeasurement() > 0 || shares.hasEndedLoads()) {
+      flushTimer.arm(0);
+    }
+    armStep();
   }
 
   private void measureMemory() {
@@ -354,14 +378,14 @@ final class Evictor {
   }
 
   private void setUsedBytes(long sizeBytes) {
-    usedBytes = sizeBytes;
+    usedBytes = sizeBytes + restoreDeferredBytes.getAsLong();
     isStuck &= usedBytes > settings.limitBytes();
-    stallNanos = partitions.isStalled() ? stallNanos : environment.getNanoTime();
     partitions.setStalled(!hasRoomForWrites());
     Pressure previous = pressure;
     for (Pressure level : Pressure.values()) {
       pressure = usedBytes >= level.minShare * settings.cacheBytes() ? level : pressure;
     }
+    lacksOldPartitions &= pressure == Pressure.HIGH;
     if (pressure.minShare > previous.minShare) {
       startFullPass();
     }
@@ -372,6 +396,12 @@ final class Evictor {
       dueBuckets.set(Math.max(range.from(), buckets.from()), Math.min(range.to(), buckets.to()));
       requestMeasurement();
     }
+  }
+
+  /** Follows a load, which must not add to earlier ones that are no longer in use. */
+  private void revisitSkippedBuckets() {
+    dueBuckets.or(skippedBuckets);
+    skippedBuckets.clear();
   }
 
   private void armStep() {
@@ -404,6 +434,7 @@ final class Evictor {
     state.store().deliverResults();
     var inUse = new PartitionsInUse();
     pinnedRanges.forEach(inUse::addBuckets);
+    shares.addPartitionsInUse(inUse);
     listener.addPartitionsInUse(inUse);
     return inUse;
   }
@@ -435,6 +466,9 @@ final class Evictor {
       kept.recordSweep(current);
     }
     sweep = null;
+    skippedBuckets.set(
+        bucket,
+        getFreeBytes() < 0 && (current.hasPartitionInUse() || inUse.containsBucket(bucket)));
     if (!isSweepOutOfTurn) {
       references.clearBucket(bucket);
       nextBucket = bucket + 1;
@@ -472,7 +506,8 @@ final class Evictor {
     var rule =
         new EvictionRule(
             checkpoint.hasChunks() ? 0 : Position.getSnapshotAt(checkpoint.getStartOffset()),
-            /* mayRaiseHorizon= */ pressure == Pressure.HIGH,
+            /* evictsRecentInserts= */ pressure == Pressure.HIGH,
+            mayRaiseHorizon(),
             /* minLifetimeMillis= */ 2 * getLeadMillis(),
             computeMaxDueBytes(current.getBucket()),
             settings.maxPartitionBytes(),
@@ -492,11 +527,22 @@ final class Evictor {
     }
   }
 
+  /** Evicting a recently overwritten partition ends the snapshots before the write. */
+  private boolean mayRaiseHorizon() {
+    return lacksOldPartitions || usedBytes > settings.cacheBytes();
+  }
+
   private void finishPass() {
     nextBucket = 0;
     if (isFullPass && unvisitedBuckets.isEmpty()) {
       isStuck = kept.computeUnevictableBytes(partitions, buckets) > settings.limitBytes();
-      boolean isUseful = passFreedBytes > MIN_PASS_SHARE * settings.limitBytes();
+      boolean lackedOldPartitions = lacksOldPartitions;
+      lacksOldPartitions =
+          pressure == Pressure.HIGH
+              && usedBytes + partitions.computeEvictedBytes() > settings.cacheBytes();
+      boolean isUseful =
+          passFreedBytes > MIN_PASS_SHARE * settings.limitBytes()
+              || (lacksOldPartitions && !lackedOldPartitions);
       nextPassNanos =
           environment.getNanoTime() + (isUseful ? 0 : (1 + passStepCount) * PAUSE_NANOS_PER_STEP);
       isFullPass = false;
@@ -527,11 +573,13 @@ final class Evictor {
 
     @Override
     public void handleLookupEnd(int bucket) {
+      revisitSkippedBuckets();
       addDueBuckets(new BucketRange(bucket, bucket + 1));
     }
 
     @Override
     public void handleScanEnd(BucketRange range) {
+      revisitSkippedBuckets();
       addScannedBuckets(range);
     }
 

@@ -57,6 +57,7 @@ final class FileLoader {
   private final RestorePlan plan;
   private final CheckpointedState state;
   private final PartialStore store;
+  private final long maxLoadingBytes;
   private final Listener listener;
   private final Metrics.Counter lookupCounter;
   private final NavigableMap<Integer, Source> sourcesByFirstBucket = new TreeMap<>();
@@ -73,13 +74,20 @@ final class FileLoader {
 
   private boolean hasTables;
 
-  /** {@code state} must hold exactly the chunks of {@code plan}. */
+  /**
+   * {@code state} must hold exactly the chunks of {@code plan}.
+   *
+   * @param maxLoadingBytes bounds the running scans near the memory limit, whose records cannot be
+   *     evicted yet
+   */
   FileLoader(
       Services services,
       RestorePlan plan,
       CheckpointedState state,
       PartialStore store,
+      long maxLoadingBytes,
       Listener listener) {
+    this.maxLoadingBytes = maxLoadingBytes;
     this.services = services;
     this.plan = plan;
     this.state = state;
@@ -219,7 +227,11 @@ final class FileLoader {
   private List<Source> divideSource(Source source) {
     BucketRange buckets = source.buckets();
     List<Source> scans = new ArrayList<>();
-    long scanBytes = (long) STEPS_PER_SCAN * services.settings().stepBytes();
+    long scanBytes =
+        Math.clamp(
+            maxLoadingBytes / MAX_SCAN_COUNT,
+            1,
+            (long) STEPS_PER_SCAN * services.settings().stepBytes());
     int count = Math.clamp(estimatePlainBytes(source) / scanBytes, 1, buckets.getBucketCount());
     for (int index = 0; index < count; index++) {
       scans.add(new Source(buckets.getPart(index, count), source.checkpoint()));

@@ -51,7 +51,7 @@ final class KeptPartitions {
         IntStream.range(buckets.from(), buckets.to()).mapToLong(partitions::getResidentBytes).sum();
     long storeBytes = partitions.measureUsedBytes() - partitions.getSizeBytes();
     long hashBytes = partitions.getSizeBytes() - partitions.getDeferredBytes();
-    return hashBytes
-        + (long) (storeBytes * (unevictableBytes / (double) Math.max(1, residentBytes)));
+    double share = residentBytes == 0 ? 1 : unevictableBytes / (double) residentBytes;
+    return hashBytes + (long) (storeBytes * share);
   }
 }

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.transaction.checkpoint.LoadShares.Use;
 import io.sealstore.transaction.file.RecordBuffer;
 import io.sealstore.transaction.store.ChangeCursor;
 import io.sealstore.transaction.store.ColdPartitions;
@@ -56,7 +57,7 @@ final class SliceCopy implements FileCopy {
     }
     if (isPinning
         && !IntStream.range(buckets.from(), buckets.to()).allMatch(partitions::isBucketResident)) {
-      long sizeBytes = evictor.getLoader().requestBuckets(buckets, /* isRequired= */ true);
+      long sizeBytes = evictor.getLoader().requestBuckets(buckets, Use.CHECKPOINT);
       if (sizeBytes > 0) {
         onProgress.accept(sizeBytes);
       }

@@ -11,7 +11,9 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 
-/** Builds a {@link CheckpointFile} in memory. One thread at a time uses it. */
+/**
+ * Builds a {@link CheckpointFile} in memory. One thread at a time uses it, but any may close it.
+ */
 public final class FileBuilder implements AutoCloseable {
   private final BucketRange buckets;
   private final int blockBytes;

@@ -18,15 +18,19 @@ final class FileContents implements AutoCloseable {
   private final NavigableMap<Long, MemorySegment> segmentsByPosition = new TreeMap<>();
   private @Nullable Arena arena;
   private long sizeBytes;
+  private boolean isClosed;
 
   long getSizeBytes() {
     return sizeBytes;
   }
 
-  void addBytes(ByteArray source) {
-    MemorySegment segment = allocateSegment(source.size);
-    MemorySegment.copy(source.bytes, 0, segment, ValueLayout.JAVA_BYTE, 0, source.size);
-    segmentsByPosition.put(sizeBytes, segment);
+  /** After {@link #close}, it only counts them. */
+  synchronized void addBytes(ByteArray source) {
+    if (!isClosed) {
+      MemorySegment segment = allocateSegment(source.size);
+      MemorySegment.copy(source.bytes, 0, segment, ValueLayout.JAVA_BYTE, 0, source.size);
+      segmentsByPosition.put(sizeBytes, segment);
+    }
     sizeBytes += source.size;
   }
 
@@ -44,7 +48,8 @@ final class FileContents implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     segmentsByPosition.clear();
     if (arena != null) {
       arena.close();

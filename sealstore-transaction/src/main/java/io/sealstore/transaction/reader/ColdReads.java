@@ -19,13 +19,20 @@ import io.sealstore.transaction.checkpoint.PartitionsInUse;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import io.sealstore.transaction.store.ColdPartitions;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Holds reads until their partitions, which are not yet loaded or are evicted, are resident. */
+/**
+ * Holds reads until their partitions, which are not yet loaded or are evicted, are resident. In the
+ * order of their arrival, they get as many of those as the reads' share of the memory takes. If
+ * that is not all, a read then omits the other keys, and a comparison returns for them.
+ */
 final class ColdReads {
   /** Each flush examines all of them. */
   private static final int MAX_READ_COUNT = 4096;
@@ -49,9 +56,25 @@ final class ColdReads {
     /** Those that a table scan waits for. */
     BucketRange buckets = BucketRange.NONE;
 
+    final List<Key> keys;
+
+    /** By hash, the actions that release the partitions which are loaded for it. */
+    Map<Long, Runnable> holds = Map.of();
+
     HeldRead(Waiter<ReadQuery> waiter, long deadlineNanos) {
       this.waiter = waiter;
       this.deadlineNanos = deadlineNanos;
+      this.keys = listKeys(waiter.request);
+    }
+
+    List<Key> listRemainingKeys() {
+      int firstIndex = waiter.request.getFirstIndex();
+      return firstIndex == 0 ? keys : keys.subList(firstIndex, keys.size());
+    }
+
+    void releasePartitions() {
+      holds.values().forEach(Runnable::run);
+      holds = Map.of();
     }
   }
 
@@ -82,7 +105,7 @@ final class ColdReads {
 
   /** Adds the partitions that {@code query} may read. A refresh finds no change in evicted ones. */
   static void addPartitions(ReadQuery query, PartitionsInUse partitions) {
-    listKeys(query).forEach(key -> partitions.addPartition(key.getPartitionHash()));
+    listAdmittedKeys(query).forEach(key -> partitions.addPartition(key.getPartitionHash()));
     if (query.request() instanceof TableScanRequest scan) {
       partitions.addBuckets(new BucketRange(scan.getNextBucket(), query.endBucket()));
     }
@@ -90,7 +113,7 @@ final class ColdReads {
 
   /** Throws if an admitted read would find a stored record absent. Runs on the event loop. */
   static void checkResidency(ShardState state, ReadQuery query) {
-    for (Key key : state.hasAllRecords() ? List.<Key>of() : listKeys(query)) {
+    for (Key key : state.hasAllRecords() ? List.<Key>of() : listAdmittedKeys(query)) {
       if (!state.isResident(key.getPartitionHash())) {
         throw createViolation("partitionHash=%d of a read is not resident", key.getPartitionHash());
       }
@@ -116,10 +139,11 @@ final class ColdReads {
       }
     }
     List<Waiter<ReadQuery>> readyReads = new ArrayList<>(reads.size());
+    boolean hasRoom = true;
     for (int index = 0; index < reads.size(); index++) {
       HeldRead read = reads.get(index);
       if (index >= firstArrivalIndex && !state.isLoaded()) {
-        visitMissingPartitions(state, read, source.get()::skipAbsentPartition);
+        skipAbsentPartitions(state, read);
       }
       Waiter<ReadQuery> ready = tryAdmitRead(state, read);
       if (ready != null) {
@@ -135,18 +159,22 @@ final class ColdReads {
         shedder.accept(read.waiter);
       } else {
         heldReads.add(read);
-        if (index >= firstArrivalIndex) {
-          visitMissingPartitions(state, read, source.get()::requestPartition);
-        }
+        hasRoom = hasRoom && (!read.holds.isEmpty() || tryHoldPartitions(state, read));
+        continue;
       }
+      read.releasePartitions();
     }
     return readyReads;
   }
 
-  /** Keeps what has arrived for a held read, until the rest has. */
+  /** Holds a comparison that is {@linkplain ReadQuery#isSuspended suspended}. */
+  void holdRead(Waiter<ReadQuery> waiter) {
+    heldReads.add(new HeldRead(waiter, environment.getNanoTime() + Timing.MAX_LAG_NANOS));
+  }
+
+  /** Keeps the first bucket that a table scan waits for. */
   void addPartitionsInUse(PartitionsInUse partitions) {
     for (HeldRead read : heldReads) {
-      listKeys(read.waiter.request).forEach(key -> partitions.addPartition(key.getPartitionHash()));
       if (read.buckets.getBucketCount() > 0) {
         partitions.addBuckets(new BucketRange(read.buckets.from(), read.buckets.from() + 1));
       }
@@ -154,6 +182,7 @@ final class ColdReads {
   }
 
   void refuseReads() {
+    heldReads.forEach(HeldRead::releasePartitions);
     heldReads.forEach(read -> refuser.accept(read.waiter));
     heldReads.clear();
   }
@@ -175,11 +204,57 @@ final class ColdReads {
     if (query.request() instanceof TableScanRequest scan) {
       return tryAdmitTableScan(state, read, scan);
     }
-    boolean isReady =
-        query.refresh() == null
-            ? areResident(state, listKeys(query))
-            : canRefresh(state, (ValidateRequest) query.request(), read.waiter.position);
-    return isReady ? read.waiter : null;
+    if (query.refresh() != null) {
+      var request = (ValidateRequest) query.request();
+      return canRefresh(state, request, read.waiter.position) ? read.waiter : null;
+    }
+    if (query.skippedIndexes().isEmpty() && areResident(state, read.keys)) {
+      return read.waiter;
+    }
+    boolean hasArrived =
+        read.holds.isEmpty()
+            ? query.isSuspended() && areResident(state, read.listRemainingKeys())
+            : read.holds.keySet().stream().allMatch(state::isResident);
+    return hasArrived ? tryAdmitPart(state, read) : null;
+  }
+
+  private static @Nullable Waiter<ReadQuery> tryAdmitPart(ShardState state, HeldRead read) {
+    ReadQuery query = read.waiter.request;
+    int keyCount = read.keys.size();
+    var skippedIndexes = new BitSet();
+    skippedIndexes.set(0, query.getFirstIndex());
+    for (int index = query.getFirstIndex(); index < keyCount; index++) {
+      if (state.isResident(read.keys.get(index).getPartitionHash())) {
+        continue;
+      }
+      skippedIndexes.set(index);
+      if (query.comparison() != null) {
+        skippedIndexes.set(index, keyCount);
+        break;
+      }
+    }
+    // Callers rely on the first value of a reply. Its partition may have been evicted meanwhile.
+    if (skippedIndexes.get(query.getFirstIndex())) {
+      read.releasePartitions();
+      return null;
+    }
+    return read.waiter.withRequest(query.withSkippedIndexes(skippedIndexes));
+  }
+
+  /** Returns false if the share has no room for the first missing partition. */
+  private boolean tryHoldPartitions(ShardState state, HeldRead read) {
+    read.holds = new LinkedHashMap<>();
+    for (Key key : read.listRemainingKeys()) {
+      long hash = key.getPartitionHash();
+      if (!state.isResident(hash) && !read.holds.containsKey(hash)) {
+        Runnable release = source.get().tryHoldPartition(hash);
+        if (release == null) {
+          return !read.holds.isEmpty();
+        }
+        read.holds.put(hash, release);
+      }
+    }
+    return true;
   }
 
   /** A read set states when its records expire, except for those that its pin has kept. */
@@ -230,11 +305,10 @@ final class ColdReads {
         read.waiter.request.limitTableScan(state.getAppliedSnapshot(), end));
   }
 
-  private static void visitMissingPartitions(
-      ShardState state, HeldRead read, LongConsumer visitor) {
-    for (Key key : listKeys(read.waiter.request)) {
+  private void skipAbsentPartitions(ShardState state, HeldRead read) {
+    for (Key key : read.keys) {
       if (!state.isResident(key.getPartitionHash())) {
-        visitor.accept(key.getPartitionHash());
+        source.get().skipAbsentPartition(key.getPartitionHash());
       }
     }
   }
@@ -257,6 +331,17 @@ final class ColdReads {
   /** A validation uses only the replay tables, but a refresh searches the records by key hash. */
   private static boolean mayReadAnyPartition(ReadQuery query) {
     return query.request() instanceof TableScanRequest || query.refresh() != null;
+  }
+
+  private static List<Key> listAdmittedKeys(ReadQuery query) {
+    List<Key> keys = listKeys(query);
+    BitSet skippedIndexes = query.skippedIndexes();
+    return skippedIndexes.isEmpty()
+        ? keys
+        : IntStream.range(0, keys.size())
+            .filter(index -> !skippedIndexes.get(index))
+            .mapToObj(keys::get)
+            .toList();
   }
 
   /** Returns a key of each partition that {@code query} names. */

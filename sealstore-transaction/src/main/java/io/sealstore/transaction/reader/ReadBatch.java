@@ -21,8 +21,11 @@ final class ReadBatch {
   private final List<Key> keys = new ArrayList<>();
   private final List<@Nullable ClientMessage> replies = new ArrayList<>();
 
-  /** Returns false for a request of another kind, or a read of too many keys. */
+  /** Returns false for a request of another kind, a read of too many keys, or a partial one. */
   boolean tryAddRequest(Waiter<ReadQuery> waiter) {
+    if (!waiter.request.skippedIndexes().isEmpty()) {
+      return false;
+    }
     ClientMessage request = waiter.request.request();
     if (request instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT) {
       for (int index = 0; index < read.keys().size(); index++) {

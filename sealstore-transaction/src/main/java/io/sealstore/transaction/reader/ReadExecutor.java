@@ -40,6 +40,7 @@ import io.sealstore.transaction.store.ScanResult;
 import io.sealstore.transaction.store.SnapshotView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +168,7 @@ final class ReadExecutor {
           : new ValidateReply(query.request().requestId(), appliedSnapshot, outcome);
     }
     return switch (query.request()) {
-      case ReadRequest read -> readKeys(store, read, snapshot);
+      case ReadRequest read -> readKeys(store, read, snapshot, query.skippedIndexes());
       case CompareQuery _ -> compareConditions(store, query, snapshot, PAGE_STEP_COUNT);
       case ScanRequest scan -> scanPartition(store, scan, snapshot);
       case TableScanRequest scan -> scanTable(store, scan, snapshot, query.endBucket());
@@ -192,7 +193,8 @@ final class ReadExecutor {
     return createReply(request, view, values);
   }
 
-  private ReadReply readKeys(RecordStore store, ReadRequest request, long snapshot) {
+  private ReadReply readKeys(
+      RecordStore store, ReadRequest request, long snapshot, BitSet skippedIndexes) {
     SnapshotView view = store.openView(snapshot, request.selector().reservationId());
     List<Key> keys = request.keys();
     EncodedListBuilder values = store.startList();
@@ -206,7 +208,12 @@ final class ReadExecutor {
         store.prefetchRecords(
             keys.subList(index, Math.min(keys.size(), index + PREFETCH_KEY_COUNT)));
       }
-      replyBytes += view.encodeValue(keys.get(index), Limits.MAX_VALUE_BYTES, values);
+      if (skippedIndexes.get(index)) {
+        SnapshotView.encodeOmittedValue(values);
+        omittedCounter.increment();
+      } else {
+        replyBytes += view.encodeValue(keys.get(index), Limits.MAX_VALUE_BYTES, values);
+      }
     }
     int omittedCount = keys.size() - values.getElementCount();
     for (int count = 0; count < omittedCount; count++) {
@@ -230,7 +237,11 @@ final class ReadExecutor {
   private @Nullable CompareReply compareConditions(
       RecordStore store, ReadQuery query, long snapshot, int stepCount) {
     ConditionCheck comparison = Objects.requireNonNull(query.comparison());
-    List<Mismatch> mismatches = comparison.compareConditions(store, snapshot, stepCount);
+    int endIndex = query.skippedIndexes().nextSetBit(comparison.getConditionIndex());
+    List<Mismatch> mismatches =
+        endIndex < 0
+            ? comparison.compareConditions(store, snapshot, stepCount)
+            : comparison.compareConditions(store, snapshot, stepCount, endIndex);
     if (mismatches == null) {
       return null;
     }

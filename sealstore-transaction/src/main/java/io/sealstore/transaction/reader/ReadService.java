@@ -38,6 +38,7 @@ import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.ReadCost;
 import io.sealstore.transaction.store.ReadSetCheck;
 import io.sealstore.transaction.store.RecordStore;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -318,6 +319,7 @@ final class ReadService {
     RecordStore store = state.getStore();
     long appliedSnapshot = state.getAppliedSnapshot();
     Map<Waiter<ReadQuery>, ClientMessage> replies = new LinkedHashMap<>();
+    List<Waiter<ReadQuery>> suspendedWaiters = new ArrayList<>();
     store.submitQuery(
         Math.min(round.waitingRequestCount, 2) * ReadExecutor.PREFETCH_KEY_COUNT,
         () -> {
@@ -325,14 +327,20 @@ final class ReadService {
               store.getReadCost(),
               waiter ->
                   replies.compute(
-                          waiter,
-                          (_, _) -> executor.executePage(state, waiter.request, appliedSnapshot))
-                      != null);
+                              waiter,
+                              (_, _) ->
+                                  executor.executePage(state, waiter.request, appliedSnapshot))
+                          != null
+                      || (waiter.request.isSuspended() && suspendedWaiters.add(waiter)));
           return replies;
         },
         _ -> {
           round.finishRound();
           replies.forEach((waiter, reply) -> handlePage(state, waiter, reply));
+          for (Waiter<ReadQuery> waiter : suspendedWaiters) {
+            coldReads.holdRead(waiter);
+            flushTimer.arm(0);
+          }
         });
   }
 

@@ -175,7 +175,8 @@ public final class Reader {
                   shard.buckets(),
                   logTimeMillis,
                   dueMillis,
-                  /* isLoading= */ !isLoaded));
+                  /* isLoading= */ !isLoaded,
+                  state.hasServed() ? checkpoints.computeSlowdownPercent() : 0));
         });
   }
 
@@ -306,7 +307,10 @@ public final class Reader {
     metrics.setGauge(
         "reader_used_bytes",
         "Size of the records, tombstones and indexes, and of free blocks that await compaction",
-        () -> state.getStore().getUsedBytes() + state.getColdPartitions().getSizeBytes());
+        () ->
+            state.getStore().getUsedBytes()
+                + state.getColdPartitions().getSizeBytes()
+                + state.getDeferredBytes());
     metrics.setGauge(
         "reader_evicted_partitions",
         "Partitions that only the checkpoint files hold",

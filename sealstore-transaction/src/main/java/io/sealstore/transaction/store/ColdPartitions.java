@@ -79,6 +79,14 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     return evicted == null || !evicted.containsHash(partitionHash);
   }
 
+  /** Returns an upper bound of the memory that the load of a partition takes, or 0 if resident. */
+  public long getMaxLoadBytes(long partitionHash) {
+    EvictedBucket evicted = evictedBuckets[BucketRange.getBucket(partitionHash)];
+    return evicted == null || !evicted.containsHash(partitionHash)
+        ? 0
+        : evicted.getMaxBytes(partitionHash);
+  }
+
   public boolean isBucketResident(int bucket) {
     return evictedBuckets[bucket] == null;
   }
@@ -86,6 +94,11 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
   /** Returns the size of the keys, values and headers of the records that are in memory. */
   public long getResidentBytes(int bucket) {
     return store.getTotals().getResidentBytes(bucket);
+  }
+
+  /** Returns the size of the keys, values and headers of the evicted records. */
+  public long computeEvictedBytes() {
+    return store.getTotals().computeEvictedBytes();
   }
 
   /** Returns the size of the evicted hashes and of the deferred mutations. */
@@ -337,6 +350,11 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
   }
 
   /** Precedes the call of {@link #addEvictedEntries} with {@code partitionHash}. */
+  void addSize(long partitionHash, long sizeBytes) {
+    getEvictedBucket(BucketRange.getBucket(partitionHash)).addSize(partitionHash, sizeBytes);
+  }
+
+  /** As {@link #addSize}. */
   void addDueTime(long partitionHash, long dueMillis) {
     getEvictedBucket(BucketRange.getBucket(partitionHash)).addDueTime(partitionHash, dueMillis);
   }

@@ -44,6 +44,11 @@ public final class ConditionCheck {
     return view == null ? NO_SNAPSHOT : view.getSnapshot();
   }
 
+  /** Returns the first condition that is not yet decided. */
+  public int getConditionIndex() {
+    return conditionIndex;
+  }
+
   /** Describes the records that have been compared so far. */
   public ReadTime getReadTime() {
     return getView().getReadTime();
@@ -57,6 +62,12 @@ public final class ConditionCheck {
    */
   public @Nullable List<Mismatch> compareConditions(
       RecordStore store, long readSnapshot, int stepCount) {
+    return compareConditions(store, readSnapshot, stepCount, conditions.size());
+  }
+
+  /** As {@link #compareConditions(RecordStore, long, int)}, but stops before {@code endIndex}. */
+  public @Nullable List<Mismatch> compareConditions(
+      RecordStore store, long readSnapshot, int stepCount, int endIndex) {
     if (view == null) {
       view = store.openView(readSnapshot, pinId);
     } else if (view.getSnapshot() != readSnapshot) {
@@ -66,7 +77,7 @@ public final class ConditionCheck {
     store.prepareRead(readSnapshot);
     ReadCost cost = store.getReadCost();
     long endStepCount = cost.getStepCount() + stepCount;
-    while (conditionIndex < conditions.size() && cost.getStepCount() < endStepCount) {
+    while (conditionIndex < endIndex && cost.getStepCount() < endStepCount) {
       Condition condition = conditions.get(conditionIndex);
       if (condition.isOnRange()) {
         compareRange(store, condition, endStepCount);

@@ -8,7 +8,8 @@ import java.util.function.LongPredicate;
 
 /**
  * The hashes of the evicted partitions of one bucket, in 8 bytes each. The set is exact, so a new
- * partition never needs a lookup. A partition with an expiring record takes 16 bytes more.
+ * partition never needs a lookup. A partition with an expiring record takes 16 bytes more, and so
+ * does a large one.
  *
  * <pre>
  * entry = 52 bits of the hash without its bucket, 11 bits of the digest of the partition's records
@@ -22,6 +23,9 @@ final class EvictedBucket {
   /** Hashes are uniform, so two interpolations end within a few values of the result. */
   private static final int INTERPOLATION_COUNT = 2;
 
+  /** Smaller partitions share one bound of their size. */
+  private static final int MIN_LARGE_BYTES = 16 << 10;
+
   private final long firstHash;
 
   /** In ascending order. */
@@ -30,12 +34,17 @@ final class EvictedBucket {
   /** Pairs of a suffix and the earliest expiry time in its partition. */
   private final NativeLongs dueTimes;
 
+  /** Pairs of a suffix and the size of its large partition. */
+  private final NativeLongs largeSizes;
+
   private long minDueMillis = Validity.NEVER;
+  private long maxSmallBytes;
 
   EvictedBucket(SlabAllocator allocator, int bucket) {
     this.firstHash = BucketRange.getFirstHash(bucket);
     this.entries = new NativeLongs(allocator);
     this.dueTimes = new NativeLongs(allocator);
+    this.largeSizes = new NativeLongs(allocator);
   }
 
   static long encodeEntry(long hash, long digest) {
@@ -72,11 +81,22 @@ final class EvictedBucket {
   }
 
   void addDueTime(long hash, long dueMillis) {
-    int index = dueTimes.getSize();
-    dueTimes.setSize(index + 2);
-    dueTimes.setValue(index, hash & SUFFIX_MASK);
-    dueTimes.setValue(index + 1, dueMillis);
+    addPair(dueTimes, hash, dueMillis);
     minDueMillis = Math.min(minDueMillis, dueMillis);
+  }
+
+  void addSize(long hash, long sizeBytes) {
+    if (sizeBytes < MIN_LARGE_BYTES) {
+      maxSmallBytes = Math.max(maxSmallBytes, sizeBytes);
+    } else {
+      addPair(largeSizes, hash, sizeBytes);
+    }
+  }
+
+  /** Returns at least the memory that the partition with {@code hash} had. */
+  long getMaxBytes(long hash) {
+    int index = findLargeSize(hash);
+    return index < 0 ? maxSmallBytes : largeSizes.getValue(index + 1);
   }
 
   /** {@code hash} must be in the set, and {@code digest} that of the records that were evicted. */
@@ -87,6 +107,10 @@ final class EvictedBucket {
           "the reloaded records of partitionHash=%d differ from the evicted ones", hash);
     }
     entries.removeValues(entryIndex, 1);
+    int sizeIndex = findLargeSize(hash);
+    if (sizeIndex >= 0) {
+      largeSizes.removeValues(sizeIndex, 2);
+    }
     minDueMillis = Validity.NEVER;
     for (int index = dueTimes.getSize() - 2; index >= 0; index -= 2) {
       if (dueTimes.getValue(index) == (hash & SUFFIX_MASK)) {
@@ -100,6 +124,7 @@ final class EvictedBucket {
   void clearHashes() {
     entries.setSize(0);
     dueTimes.setSize(0);
+    largeSizes.setSize(0);
     minDueMillis = Validity.NEVER;
   }
 
@@ -123,6 +148,22 @@ final class EvictedBucket {
         minDueMillis = Math.min(minDueMillis, dueMillis);
       }
     }
+  }
+
+  private static void addPair(NativeLongs pairs, long hash, long value) {
+    int index = pairs.getSize();
+    pairs.setSize(index + 2);
+    pairs.setValue(index, hash & SUFFIX_MASK);
+    pairs.setValue(index + 1, value);
+  }
+
+  private int findLargeSize(long hash) {
+    for (int index = 0; index < largeSizes.getSize(); index += 2) {
+      if (largeSizes.getValue(index) == (hash & SUFFIX_MASK)) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private long getSuffix(int index) {

@@ -6,6 +6,8 @@ import java.util.function.LongPredicate;
  * Which partitions of a bucket may be evicted. Those of the system tables never are.
  *
  * @param cleanSnapshot the files hold every partition that has had no write after it
+ * @param evictsRecentInserts whether a partition may have records that were inserted above the
+ *     horizon. Older snapshots stay readable, because such a record has no earlier version.
  * @param mayRaiseHorizon whether to discard the snapshots that need a partition's old versions
  * @param minLifetimeMillis a partition is <i>due</i> if one of its records expires within this time
  * @param maxDueBytes a due partition stays for its purge while the sweep has kept less than this
@@ -14,6 +16,7 @@ import java.util.function.LongPredicate;
  */
 public record EvictionRule(
     long cleanSnapshot,
+    boolean evictsRecentInserts,
     boolean mayRaiseHorizon,
     long minLifetimeMillis,
     long maxDueBytes,

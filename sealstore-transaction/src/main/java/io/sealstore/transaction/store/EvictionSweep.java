@@ -34,11 +34,13 @@ public final class EvictionSweep {
   private long dirtyBytes;
   private long dueBytes;
   private boolean hasUnevictablePartition;
+  private boolean hasPartitionInUse;
   private int visitCount;
 
   // Of the partition that is being examined.
   private long sizeBytes;
   private long maxVersion;
+  private long maxOverwritePosition;
   private long evictedDigest;
   private long minExpiryMillis;
   private boolean hasLiveRecord;
@@ -73,6 +75,10 @@ public final class EvictionSweep {
   /** Returns whether it has passed a partition of a system table, or one that is too large. */
   public boolean hasUnevictablePartition() {
     return hasUnevictablePartition;
+  }
+
+  public boolean hasPartitionInUse() {
+    return hasPartitionInUse;
   }
 
   /**
@@ -125,7 +131,8 @@ public final class EvictionSweep {
       }
       // Only a nearly full memory needs to know whether a partition in use is dirty or too large.
       boolean isInUse = rule.isInUse().test(hash);
-      if (!isInUse || rule.mayRaiseHorizon()) {
+      hasPartitionInUse |= isInUse;
+      if (!isInUse || rule.evictsRecentInserts()) {
         visitPartition(hash, heads.subList(from, to), isInUse, rule, cleanSnapshot);
       }
     }
@@ -152,6 +159,7 @@ public final class EvictionSweep {
       long hash, List<Head> heads, boolean isInUse, EvictionRule rule, long cleanSnapshot) {
     sizeBytes = 0;
     maxVersion = 0;
+    maxOverwritePosition = 0;
     minExpiryMillis = Validity.NEVER;
     hasLiveRecord = false;
     isDue = false;
@@ -166,19 +174,25 @@ public final class EvictionSweep {
       dirtyBytes += sizeBytes;
     } else if (isDue && dueBytes < rule.maxDueBytes()) {
       dueBytes += sizeBytes;
-    } else if (!isInUse && (maxVersion <= store.getHorizon() || rule.mayRaiseHorizon())) {
-      store.discardSnapshotsBelow(maxVersion);
+    } else if (!isInUse && isOldEnough(rule)) {
+      store.discardSnapshotsBelow(maxOverwritePosition);
       evictedDigest = 0;
       heads.forEach(
           head -> store.getIndex().removeHead(head.block(), head.key(), this::evictRecord));
       // An abandoned load leaves some records of a partition that is still evicted.
       if (hasLiveRecord && partitions.isResident(hash)) {
         evictedEntries.add(EvictedBucket.encodeEntry(hash, evictedDigest));
+        partitions.addSize(hash, sizeBytes);
         if (minExpiryMillis != Validity.NEVER) {
           partitions.addDueTime(hash, minExpiryMillis);
         }
       }
     }
+  }
+
+  private boolean isOldEnough(EvictionRule rule) {
+    long position = rule.evictsRecentInserts() ? maxOverwritePosition : maxVersion;
+    return position <= store.getHorizon() || rule.mayRaiseHorizon();
   }
 
   private void evictRecord(KeySlice key, long record) {
@@ -187,6 +201,9 @@ public final class EvictionSweep {
     if (!Records.isTombstone(record)) {
       evictedDigest += store.getTotals().evictRecord(key, record);
       store.getExpiries().removeRecord(key, record);
+      if (Records.getVersion(record) > store.getHorizon()) {
+        store.getUndoLog().evictedInserts.addRecord(key, Records.getVersion(record));
+      }
     }
   }
 
@@ -211,6 +228,9 @@ public final class EvictionSweep {
     visitCount++;
     sizeBytes += SlabAllocator.roundUpSize(Records.getSizeBytes(record)) + INDEX_BYTES_PER_RECORD;
     maxVersion = Math.max(maxVersion, Records.getVersion(record));
+    if (Records.getUndoReference(record) != Records.NO_UNDO) {
+      maxOverwritePosition = Math.max(maxOverwritePosition, Records.getVersion(record));
+    }
     if (!Records.isTombstone(record)) {
       hasLiveRecord = true;
       if (Records.hasExpiry(record)) {

@@ -71,6 +71,10 @@ final class LogTimeHistory {
   }
 
   void discardChangesBelow(long horizon) {
+    // Clearing an empty sublist would still move all elements.
+    if (changes.size() == 1 || changes.get(1).position() > Math.max(0, horizon - 1)) {
+      return;
+    }
     List<Change> discarded = changes.subList(0, findIndex(Math.max(0, horizon - 1)));
     discarded.forEach(change -> sizeBytes -= change.sizeBytes());
     discarded.clear();

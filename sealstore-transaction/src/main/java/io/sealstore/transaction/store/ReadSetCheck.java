@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadSetCheck {
   private static final Outcome UNCHANGED = new Outcome(Verdict.COMMITTED, 0, 0);
+  private static final Outcome UNDECIDED = new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0);
   private static final int LOOKUP_STEP_COUNT = 16;
 
   private final long snapshot;
@@ -55,14 +56,22 @@ public final class ReadSetCheck {
       if (keyIndex < reads.keyHashes().length) {
         long hash = reads.keyHashes()[keyIndex++];
         checkKey(store.getIndex(), view, hash, hash);
+        checkEvictedInserts(store, hash);
       } else if (rangeIndex < reads.ranges().size()) {
         checkRange(store, view, reads.ranges().get(rangeIndex), endStepCount);
+        checkEvictedInserts(store, reads.ranges().get(rangeIndex).partitionHash());
         rangeIndex += resumeSortKey == null ? 1 : 0;
       } else {
         outcome = UNCHANGED;
       }
     }
     return outcome;
+  }
+
+  private void checkEvictedInserts(RecordStore store, long hash) {
+    if (outcome == null && store.getUndoLog().evictedInserts.mayHaveInsertAfter(hash, snapshot)) {
+      outcome = UNDECIDED;
+    }
   }
 
   private void checkRange(RecordStore store, SnapshotView view, RangeRead read, long endStepCount) {
@@ -75,7 +84,7 @@ public final class ReadSetCheck {
     }
     List<Key> partitions = index.listPartitions(read.partitionHash());
     if (partitions.size() > 1) {
-      outcome = new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0); // A hash collision may abort (rule 8).
+      outcome = UNDECIDED; // A hash collision may abort (rule 8).
     } else if (partitions.size() == 1) {
       KeySlice from = KeySlice.ofBound(partitions.getFirst(), fromSortKey);
       KeySlice to = KeySlice.ofBound(partitions.getFirst(), read.range().to());

@@ -81,7 +81,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     indexAllocator = new SlabAllocator(pool);
     index = new RecordIndex(recordAllocator, indexAllocator, settings);
     compactor = new Compactor(recordAllocator, index);
-    undoLog = new UndoLog(new SlabAllocator(pool), index, readCost, settings.maxUndoBytes());
+    undoLog = new UndoLog(new SlabAllocator(pool), index, readCost, settings);
     expiries = new ExpiryQueue(indexAllocator, index);
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
     operations = new OperationQueue(worker, settings);

@@ -7,6 +7,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -117,6 +118,10 @@ final class RecordTotals {
       throw createViolation(
           "the reloaded records of bucket=%d differ from the evicted ones", bucket);
     }
+  }
+
+  long computeEvictedBytes() {
+    return Arrays.stream(evictedBytes).sum();
   }
 
   boolean hasEvictedRecords(int bucket) {

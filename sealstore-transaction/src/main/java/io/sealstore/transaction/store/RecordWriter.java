@@ -178,9 +178,9 @@ final class RecordWriter {
     undoLog.enforceSizeBound();
   }
 
-  /** Eviction raises the horizon to the newest version, and a repeated load brings the same one. */
+  /** Above the horizon only inserts are evicted, and a repeated load brings the same version. */
   private void checkReloadedVersion(long version, long record) {
-    if (version > undoLog.getHorizon()) {
+    if (version > Math.max(undoLog.getHorizon(), undoLog.evictedInserts.getMaxPosition())) {
       throw createViolation(
           "reloaded version=%d is above horizon=%d", version, undoLog.getHorizon());
     }

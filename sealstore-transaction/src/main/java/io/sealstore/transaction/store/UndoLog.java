@@ -43,6 +43,9 @@ final class UndoLog {
   /** Their searches run in lockstep, so that the cache misses overlap. */
   private static final int PENDING_JUMP_COUNT = 32;
 
+  /** With the default number of hash tables, the slots take 8 MiB. */
+  private static final int INSERT_SLOTS_PER_TABLE = 256;
+
   private static final int SEGMENT_STEP_COUNT = 64;
   private static final int TOMBSTONE_STEP_COUNT = 16;
 
@@ -51,6 +54,8 @@ final class UndoLog {
   private static final int JUMP_REFERENCE = JUMP_POSITION + 8;
   private static final int HEIGHT = JUMP_POSITION + 12;
   private static final int JUMP_BYTES = 16;
+
+  final EvictedInserts evictedInserts;
 
   private final SlabAllocator allocator;
   private final RecordIndex index;
@@ -87,7 +92,9 @@ final class UndoLog {
   /** The part of {@link #sizeBytes} that lies in the records' memory. */
   private long tombstoneBytes;
 
-  UndoLog(SlabAllocator allocator, RecordIndex index, ReadCost cost, long maxBytes) {
+  UndoLog(SlabAllocator allocator, RecordIndex index, ReadCost cost, StoreSettings settings) {
+    long maxBytes = settings.maxUndoBytes();
+    this.evictedInserts = new EvictedInserts(INSERT_SLOTS_PER_TABLE << settings.hashTableBits());
     this.cost = cost;
     this.allocator = allocator;
     this.index = index;

@@ -9,7 +9,11 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.MutationSink;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,6 +106,7 @@ class EvictionModelTest {
         case 3, 4 -> loadPartition(hash);
         case 5 -> loadRecords(_ -> random.nextBoolean()); // An abandoned load.
         case 6 -> store.discardSnapshotsBelow(Position.getSnapshotAt(random.nextInt(offset)));
+        case 7 -> evictPartitions(/* evictsRecentInserts= */ true, /* mayRaiseHorizon= */ false);
         default -> {}
       }
       var _ = store.reclaimMemory();
@@ -142,6 +147,29 @@ class EvictionModelTest {
     evictPartitions(/* mayRaiseHorizon= */ false);
 
     assertThat(partitions.getPartitionCount()).isZero();
+  }
+
+  @Test
+  void evictsRecentInsertsWithoutHidingThemFromRefresh() {
+    putAndCopyAllPartitions();
+    long snapshot = fileSnapshot;
+    Key insertedKey = PARTITIONS.getFirst().withSortKey(new byte[1]);
+    Key overwrittenKey = PARTITIONS.getLast();
+    applyWrite(Position.pack(++offset, 0), insertedKey, /* valueSize= */ 1, Mutation.NO_EXPIRY);
+    applyWrite(Position.pack(offset, 1), overwrittenKey, /* valueSize= */ 1, Mutation.NO_EXPIRY);
+    fileSnapshot = Position.getSnapshotAt(offset);
+
+    evictPartitions(/* evictsRecentInserts= */ true, /* mayRaiseHorizon= */ false);
+
+    assertThat(store.getHorizon()).isZero();
+    assertThat(partitions.getPartitionCount()).isEqualTo(PARTITIONS.size() - 1);
+    assertThat(partitions.isResident(overwrittenKey.getPartitionHash())).isTrue();
+    var range = new RangeRead(insertedKey.getPartitionHash(), SortKeyRange.ALL);
+    assertThat(isUnchanged(snapshot, new long[] {insertedKey.getHash()}, List.of())).isFalse();
+    assertThat(isUnchanged(snapshot, new long[0], List.of(range))).isFalse();
+    assertThat(isUnchanged(snapshot, new long[] {PARTITIONS.get(1).getHash()}, List.of())).isTrue();
+    assertThat(isUnchanged(fileSnapshot, new long[] {insertedKey.getHash()}, List.of(range)))
+        .isTrue();
   }
 
   /** A load would return the deleted record, which the files still have. */
@@ -276,6 +304,13 @@ class EvictionModelTest {
     fileSnapshot = Position.getSnapshotAt(offset);
   }
 
+  private boolean isUnchanged(long snapshot, long[] keyHashes, List<RangeRead> ranges) {
+    Outcome outcome =
+        new ReadSetCheck(snapshot, new ReadSet(keyHashes, ranges))
+            .checkNextPage(store, Position.getSnapshotAt(offset));
+    return outcome != null && outcome.verdict() == Verdict.COMMITTED;
+  }
+
   private ChangeCursor copyAllRecords() {
     ChangeCursor copy = store.openChangeCursor(BUCKETS, ChangeCursor.NO_BASE);
     assertThat(copy.visitChanges(Integer.MAX_VALUE, Integer.MAX_VALUE, this::addToNextFiles))
@@ -384,10 +419,20 @@ class EvictionModelTest {
   }
 
   private void evictPartitions(boolean mayRaiseHorizon) {
+    evictPartitions(/* evictsRecentInserts= */ mayRaiseHorizon, mayRaiseHorizon);
+  }
+
+  private void evictPartitions(boolean evictsRecentInserts, boolean mayRaiseHorizon) {
     long maxDueBytes = random.nextInt(3) * 200L;
     var rule =
         new EvictionRule(
-            fileSnapshot, mayRaiseHorizon, LEAD_MILLIS, maxDueBytes, 1 << 20, _ -> false);
+            fileSnapshot,
+            evictsRecentInserts,
+            mayRaiseHorizon,
+            LEAD_MILLIS,
+            maxDueBytes,
+            1 << 20,
+            _ -> false);
     for (int bucket = BUCKETS.from(); bucket < BUCKETS.to(); bucket++) {
       for (EvictionSweep sweep = partitions.openSweep(bucket); !sweep.isFinished(); ) {
         var _ = sweep.evictPartitions(rule, random.nextInt(1, 50));

@@ -178,16 +178,21 @@ public final class AdmissionControl {
    * Returns null if {@code request} may take disk space that a late checkpoint needs. Refusals rise
    * with the checkpoint's lag, and their retries slow the log, so that the disks do not become
    * full.
+   *
+   * @param memoryPercent the same for the memory of its shards. At 100, no put may add to that.
    */
-  public @Nullable Refusal checkCheckpointLag(CommitRequest request) {
-    int refusedPercent =
+  public @Nullable Refusal checkCheckpointLag(CommitRequest request, int memoryPercent) {
+    int slowdownPercent = Math.max(memoryPercent, diskPressure.getSlowdownPercent());
+    int priorityPercent =
         switch (request.priority()) {
-          case LOW -> 2 * diskPressure.getSlowdownPercent();
-          case NORMAL -> diskPressure.getSlowdownPercent();
+          case LOW -> 2 * slowdownPercent;
+          case NORMAL -> slowdownPercent;
           case HIGH -> 0;
         };
+    int refusedPercent =
+        memoryPercent >= 100 ? 100 : Math.min(priorityPercent, MAX_REFUSED_PERCENT);
     if (refusedPercent == 0
-        || environment.getRandom().nextInt(100) >= Math.min(refusedPercent, MAX_REFUSED_PERCENT)
+        || environment.getRandom().nextInt(100) >= refusedPercent
         || hasOnlyDeletes(request.transaction())) {
       return null;
     }

@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway.commit;
 import static io.sealstore.transaction.gateway.admission.AdmissionControl.hasOnlyDeletes;
 
 import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -61,5 +62,10 @@ final class CapacityCheck {
       return new Refusal(requestId, Refusal.Reason.MEMORY_FULL, detail);
     }
     return null;
+  }
+
+  /** Returns null unless {@code request} must wait for a checkpoint to free space. */
+  @Nullable Refusal checkSlowdown(CommitRequest request) {
+    return admission.checkCheckpointLag(request, readers.getSlowdownPercent(request.transaction()));
   }
 }

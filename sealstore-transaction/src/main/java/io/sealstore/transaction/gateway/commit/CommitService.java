@@ -128,7 +128,7 @@ public final class CommitService {
     Refusal refusal =
         capacity.checkRecord(request.requestId(), request.transaction(), /* isOutcome= */ false);
     if (refusal == null) {
-      refusal = admission.checkCheckpointLag(request);
+      refusal = capacity.checkSlowdown(request);
     }
     return refusal != null
         ? refusal

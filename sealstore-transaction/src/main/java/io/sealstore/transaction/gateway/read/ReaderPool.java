@@ -44,6 +44,8 @@ public final class ReaderPool {
   /** The readers that refuse puts, so that a commit need not check all readers. */
   private List<RemoteReader> fullReaders = List.of();
 
+  private List<RemoteReader> slowingReaders = List.of();
+
   /** Constant during a batch of events, so that its requests share one packet per shard. */
   private @Nullable RemoteReader[] chosenReaders = new RemoteReader[1];
 
@@ -143,6 +145,18 @@ public final class ReaderPool {
     return null;
   }
 
+  /** Returns the highest slowdown of a reader into whose buckets {@code record} puts. */
+  public int getSlowdownPercent(TransactionRecord record) {
+    int percent = 0;
+    for (int index = 0; index < slowingReaders.size(); index++) {
+      RemoteReader reader = slowingReaders.get(index);
+      if (reader.slowdownPercent > percent && hasPutInto(reader.buckets, record.mutations())) {
+        percent = reader.slowdownPercent;
+      }
+    }
+    return percent;
+  }
+
   List<RemoteReader> listReaders() {
     return List.copyOf(readers);
   }
@@ -235,6 +249,7 @@ public final class ReaderPool {
       reader.hasNewReport = true;
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
+      reader.slowdownPercent = progress.slowdownPercent();
       reader.isLoading = progress.isLoading();
       reader.dueMillis = progress.dueMillis();
       reader.dueSnapshot = progress.snapshot();
@@ -275,6 +290,7 @@ public final class ReaderPool {
 
   private void updateFullReaders() {
     fullReaders = readers.stream().filter(RemoteReader::refusesPuts).toList();
+    slowingReaders = readers.stream().filter(RemoteReader::slowsPuts).toList();
   }
 
   private void cutShards() {
@@ -307,6 +323,7 @@ public final class ReaderPool {
     RemoteReader reader = readersByPeer.get(peer);
     if (reader != null) {
       reader.isServing = false;
+      reader.slowdownPercent = 0;
       cutShards();
     }
   }
@@ -385,6 +402,7 @@ public final class ReaderPool {
       if (isSource
           || reader.sendsVerdicts
           || reader.needsPoll
+          || reader.slowsPuts()
           || reader.isSuspect(history.getSnapshot(1))
           || index == turn % readers.size()
           || (reverseIndex < unhealthyCount && reverseIndex % turnCount == turn % turnCount)) {

@@ -48,6 +48,7 @@ public final class RemoteReader {
   boolean needsPoll = true;
   public boolean isServing;
   boolean isMemoryFull;
+  int slowdownPercent;
   boolean isLoading;
   boolean sendsVerdicts;
   boolean hasNewReport;
@@ -114,6 +115,10 @@ public final class RemoteReader {
 
   boolean refusesPuts() {
     return isMemoryFull && unansweredPollCount <= MEMORY_REPORT_EXPIRY_POLLS;
+  }
+
+  boolean slowsPuts() {
+    return slowdownPercent > 0 && unansweredPollCount <= MEMORY_REPORT_EXPIRY_POLLS;
   }
 
   boolean isHealthierThan(RemoteReader other) {

@@ -1,0 +1,38 @@
+# Each use of loading has a share of a reader's memory
+
+## Problem
+
+Reads, table scans, deferred writes, purges and checkpoints all load evicted partitions. Only their number was bounded, and they competed for the same 32 lookups and three scans.
+One read took a reader to 310% of its limit, and three table scans stopped every lookup for writes and purges.
+
+## The account
+
+`Evictor` measures the records with their headers and indexes, the evicted hashes, and the deferred writes, including those of a restore. `LoadShares` counts a load from its start until a measurement includes it.
+
+| Part | Share of the limit |
+|---|---|
+| Resident records | Evicted from 85%. From 100% puts slow down, and at 112.5% puts and the loads for writes stop. |
+| Loads of each of the five uses, with the partitions that reads hold | 1/32 each, but at least one partition or bucket |
+| A slice, and the scans of a restore | 1/16. Above 112.5%, slices with deferred writes are written one at a time. |
+| Partitions that wait for purges | 1/8, within the first row |
+
+Each use also has its own lookups and scans. Old versions, and the heap, have separate limits.
+
+## The size of an evicted partition
+
+| Option | Result |
+|---|---|
+| The bucket's mean | Wrong by any factor if sizes vary |
+| The blocks in the file's index | Compressed, and at least one block |
+| Four bits of the hash's entry | Takes them from the check of a reload, which would miss 1 error in 128 instead of 2,048 |
+| The bucket's maximum | One partition of 16 MiB makes every lookup in its bucket count as that |
+| **Exact from 16 KiB, and the bucket's maximum below** | An upper bound, for 16 bytes per large partition |
+
+## Wrong guesses
+
+- **That a share bounds what reads leave behind.** The hand passed a partition while its read held it, and came back only with the next whole pass. Random runs reached 133%. Above the limit, the end of each load now makes those buckets due again.
+- **That a read should keep its resident partitions while it waits.** Two clients that read the same keys would keep all of them. A read holds only what it loads, and omits what has left meanwhile.
+
+## What remains
+
+A single commit, partition or bucket can exceed any share, because replay must apply it and each share must admit one.
