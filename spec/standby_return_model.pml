@@ -27,6 +27,7 @@ byte acceptedMask; /* the standby's layout servers that have accepted the failov
 byte stoppedTicks;
 bool isForced;
 bool awaitsTakeover; /* this cluster is the successor in a switchover, so its peer is a standby already */
+bool hasNewStandby; /* the acceptors are then those of the previous standby */
 bool wasRestarted[SERVER_COUNT]; /* used only by a witness */
 
 hidden byte loopIndex;
@@ -66,6 +67,15 @@ inline take_over(index) {
   own.age = 0;
 #endif
   awaitsTakeover = false
+}
+
+/* RoleChanges.planStart, at the controller. The new standby reports no later term to any query. */
+inline replace_standby(index) {
+  !hasNewStandby && !awaitsTakeover && !own.isStopped ->
+#ifdef MUTANT_RULE_19_REPLACEMENT_STARTS_LEASE
+  own.age = 0;
+#endif
+  hasNewStandby = true
 }
 
 inline stop_node(index) {
@@ -126,6 +136,8 @@ inline report_term(index, acceptor) {
 inline receive_answers(index) {
 #ifdef MUTANT_RULE_19_ONE_REPORT_CONFIRMS
   !own.isStopped && (own.isAnswered || own.reportMask != 0) ->
+#elif defined(MUTANT_RULE_19_NEW_STANDBY_CONFIRMS_ALONE)
+  !own.isStopped && (own.isAnswered || hasQuorum(own.reportMask) || (hasNewStandby && index < SERVER_COUNT)) ->
 #else
   !own.isStopped && (own.isAnswered || hasQuorum(own.reportMask)) ->
 #endif
@@ -176,6 +188,7 @@ active proctype clusterPair() {
   fi;
   do
   ANY(SERVER_COUNT, take_over)
+  ANY(SERVER_COUNT, replace_standby)
   STEP(pass_tick())
   ANY(NODE_COUNT, renew_lease)
   ANY(NODE_COUNT, stop_node)

@@ -81,16 +81,16 @@ public final class RoleLease {
 
   /**
    * A controller whose phase 1 began at {@code prepareNanos} has found no successor of {@code
-   * layout}. So a standby that only {@code proposal} has could not have been promoted by then. That
-   * does not hold in a switchover, whose former primary has been a standby since its handover. In a
-   * failover, the operator has stopped the peer.
+   * layout}. So a first standby that only {@code proposal} has could not have been promoted by
+   * then. That does not hold in a switchover, whose former primary has been a standby since its
+   * handover. In a failover, the operator has stopped the peer.
    */
   public void recordProposal(Layout layout, Layout proposal, long prepareNanos) {
     long nextLogId = findStandbyLogId(proposal);
     boolean isSwitchover =
         !layout.isPrimary()
             && layout.getReplication().history().id() == proposal.getReplication().history().id();
-    if (!isSwitchover && nextLogId != findStandbyLogId(layout)) {
+    if (!isSwitchover && findStandbyLogId(layout) == LogIds.NONE) {
       proposed = new Confirmation(nextLogId, prepareNanos);
     }
   }
@@ -104,7 +104,11 @@ public final class RoleLease {
 
   private void handleLayout(Layout layout) {
     standbyLogId = findStandbyLogId(layout);
-    current = current.standbyLogId() == standbyLogId ? current : Confirmation.NONE;
+    // A lease outlasts the replacement of its standby, which starts none.
+    current =
+        isRequired() && current.standbyLogId() != LogIds.NONE
+            ? new Confirmation(standbyLogId, current.nanos())
+            : Confirmation.NONE;
     addConfirmation(proposed);
     proposed = Confirmation.NONE;
   }

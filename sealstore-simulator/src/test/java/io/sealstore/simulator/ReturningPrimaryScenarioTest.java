@@ -9,8 +9,10 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.log.RoleLease;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.message.AdminMessage.ReplicationRequest;
 import io.sealstore.protocol.message.LayoutMessage.Accept;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
@@ -30,6 +32,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a primary with a standby serves after its layout servers have stopped (rule 19). */
@@ -273,6 +277,53 @@ class ReturningPrimaryScenarioTest {
         () -> second.getLayout().getReplication().mode() == Replication.Mode.DEPOSED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsPreviousStandbyUntilItsReplacementHasFinished(boolean isRestartFirst) {
+    changeToSilentStandby();
+    if (isRestartFirst) {
+      restartNodes(first);
+      assertRefusal(first);
+    }
+    first.pollUntil(
+        "the first step of the replacement",
+        () -> {
+          pair.sendChange(second, pair.planStart());
+          return first.getLayout().getReplication().succession().hasPreviousStandby();
+        });
+    if (!isRestartFirst) {
+      first.runFor(TWO_LEASES);
+      first.waitForResult(putSeat(connectClient(first)));
+      restartNodes(first);
+    }
+
+    assertRefusal(first);
+    assertThat(pair.planStart()).isInstanceOf(RoleChanges.Wait.class);
+  }
+
+  @Test
+  void needsOnlyNewStandbyAfterReplacement() {
+    changeToSilentStandby();
+    pair.startStandby();
+
+    restartNodes(first);
+
+    first.waitForResult(putSeat(connectClient(first)));
+  }
+
+  @Test
+  void promotesReleasedStandbyOnlyAfterItsNextStart() {
+    pair.sendChange(second, RoleChanges.planStop(first.fetchStatus().orElseThrow().layout()));
+    first.runFor(TWO_LEASES);
+
+    assertThat(pair.planFailover(second.fetchStatus().orElseThrow()))
+        .isInstanceOf(RoleChanges.Refuse.class);
+
+    pair.startStandby();
+    first.getNodes().forEach(SimulatedNode::losePower);
+    pair.failOver(second);
+  }
+
   @Test
   void servesWhileNewStandbyIsSilent() {
     pair.sendChange(second, RoleChanges.planStop(first.fetchStatus().orElseThrow().layout()));
@@ -338,6 +389,16 @@ class ReturningPrimaryScenarioTest {
         .isInstanceOf(RoleChanges.Wait.class);
   }
 
+  /** Makes a third cluster the standby of the first. It never answers. */
+  private void changeToSilentStandby() {
+    Layout layout = first.getLayout();
+    RemoteCluster peer = layout.getReplication().peer();
+    var third = new RemoteCluster("third", peer.logId() + 1, peer.tolerance(), peer.nodes());
+    var change = ReplicationChange.of(layout, layout.getReplication().withPeer(third));
+    pair.sendChange(second, new RoleChanges.ChangePrimary(change));
+    first.runFor(TWO_LEASES);
+  }
+
   /** Gives {@code cluster} a higher term than a later failover of its peer gets. */
   private void failOverWithFastClocks(SimulatedCluster cluster) {
     pair.failoverClockError = Duration.ofHours(1);
@@ -350,7 +411,7 @@ class ReturningPrimaryScenarioTest {
     second.pollUntil(
         "the standby expects the handover",
         () ->
-            second.getLayout().getReplication().expectsHandover()
+            second.getLayout().getReplication().succession().expectsHandover()
                 || pair.startSwitchover(second) instanceof RoleChanges.ChangePrimary);
     MessageRule requests = second.holdMessages(ReplicationRequest.class);
     first.pollUntil(

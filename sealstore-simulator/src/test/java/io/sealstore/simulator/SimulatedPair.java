@@ -52,19 +52,24 @@ final class SimulatedPair implements AutoCloseable {
 
   /** Makes the second cluster the standby, and waits until it has caught up. */
   void startStandby() {
-    runCommand(
-        second,
-        status ->
-            first
-                .fetchStatus()
-                .map(primary ->
-                    RoleChanges.planStart(
-                        status,
-                        describeNodes(second),
-                        primary,
-                        describeNodes(first),
-                        first.getLayout().getReplication().history().termKey()))
-                .orElse(new RoleChanges.Wait("no status")));
+    runCommand(second, this::planStart);
+  }
+
+  Step planStart() {
+    return second.fetchStatus().map(this::planStart).orElse(new RoleChanges.Wait("no status"));
+  }
+
+  private Step planStart(ClusterStatus status) {
+    return first
+        .fetchStatus()
+        .map(primary ->
+            RoleChanges.planStart(
+                status,
+                describeNodes(second),
+                primary,
+                describeNodes(first),
+                first.getLayout().getReplication().history().termKey()))
+        .orElse(new RoleChanges.Wait("no status"));
   }
 
   void switchOver(SimulatedCluster standby) {

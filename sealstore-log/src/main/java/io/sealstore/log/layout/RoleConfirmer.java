@@ -1,11 +1,14 @@
 package io.sealstore.log.layout;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.RoleLease;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.paxos.AcceptorStore;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.message.LayoutMessage.RoleConfirmation;
@@ -18,7 +21,7 @@ import io.sealstore.protocol.runtime.Timing;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 
 /**
  * Keeps the {@link RoleLease} of a primary's layout server valid while it runs, and passes it on.
@@ -26,13 +29,15 @@ import java.util.TreeMap;
  * 19).
  */
 final class RoleConfirmer {
+  private record ReportSource(long logId, String serverId) {}
+
   private final Environment environment;
   private final ClusterView cluster;
   private final AcceptorStore store;
   private final RoleLease lease;
   private final OnDemandTimer timer;
   private final Map<Peer, RoleQuery> pendingQueries = new LinkedHashMap<>();
-  private final Map<String, TermReport> reportsByServerId = new TreeMap<>();
+  private final Map<ReportSource, TermReport> reportsBySource = new LinkedHashMap<>();
 
   private long lastTermQueryNanos;
 
@@ -68,9 +73,12 @@ final class RoleConfirmer {
     if (isMember()
         && (!lease.isValid() || nowNanos - lastTermQueryNanos >= Timing.REFRESH_INTERVAL_NANOS)) {
       lastTermQueryNanos = nowNanos;
-      environment
-          .getPeer(cluster.getLayout().sequencer().nodeId())
-          .send(new TermQuery(lease.createQuery(), selectAnnouncedTerm()));
+      for (RemoteCluster standby : cluster.getLayout().getReplication().listStandbys()) {
+        var query = new RoleQuery(environment.getSelf(), standby.logId(), nowNanos);
+        environment
+            .getPeer(cluster.getLayout().sequencer().nodeId())
+            .send(new TermQuery(query, selectAnnouncedTerm()));
+      }
     }
     answerQueries();
     timer.arm(isMember() ? Timing.RETRY_INTERVAL_NANOS : Timing.REFRESH_INTERVAL_NANOS);
@@ -145,18 +153,35 @@ final class RoleConfirmer {
     cluster.getAmendments().reportTerm(cluster.getLayout(), report.signedTerm());
     Replication replication = cluster.getLayout().getReplication();
     if (!report.query().sender().equals(environment.getSelf())
-        || !lease.isCurrent(report.query())
+        || !lease.isRequired()
         || !report.signedTerm().equals(SignedTerm.NONE)
         || report.term() > replication.term()) {
       return;
     }
-    reportsByServerId.put(report.serverId(), report);
-    reportsByServerId.values().stream()
-        .filter(other -> other.epoch() == report.epoch() && lease.isCurrent(other.query()))
-        .map(TermReport::query)
-        .sorted(Comparator.comparingLong(RoleQuery::sentNanos).reversed())
-        .skip(replication.peer().tolerance())
-        .findFirst()
-        .ifPresent(this::confirmQuery);
+    reportsBySource.put(new ReportSource(report.query().standbyLogId(), report.serverId()), report);
+    long sentNanos = environment.getNanoTime();
+    for (RemoteCluster standby : replication.listStandbys()) {
+      Optional<Long> quorumNanos = findQuorumNanos(standby);
+      if (quorumNanos.isEmpty()) {
+        return;
+      }
+      sentNanos = Math.min(sentNanos, quorumNanos.get());
+    }
+    confirmQuery(new RoleQuery(environment.getSelf(), replication.peer().logId(), sentNanos));
+  }
+
+  /** Returns the last time of which f+1 servers of one epoch of {@code standby} have reported. */
+  private Optional<Long> findQuorumNanos(RemoteCluster standby) {
+    return reportsBySource.values().stream()
+        .filter(report -> report.query().standbyLogId() == standby.logId())
+        .collect(groupingBy(TermReport::epoch))
+        .values()
+        .stream()
+        .flatMap(reports ->
+            reports.stream()
+                .map(report -> report.query().sentNanos())
+                .sorted(Comparator.reverseOrder())
+                .skip(standby.tolerance()))
+        .max(Comparator.naturalOrder());
   }
 }

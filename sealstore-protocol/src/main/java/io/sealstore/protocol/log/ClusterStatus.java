@@ -210,11 +210,20 @@ public record ClusterStatus(
           "Repair what prevents an epoch change, and then check the mode. After 'standby promote --force', keep the other cluster stopped until then.");
     }
 
-    /** Returns the problem of a primary that {@code standby} may have replaced. */
-    public static Problem ofUnconfirmedRole(RemoteCluster standby) {
+    /** Returns the problem of a primary that still needs the confirmations of {@code previous}. */
+    public static Problem ofUnfinishedReplacement(RemoteCluster previous) {
+      return new Problem(
+          "The replacement of the standby clusterId=%s is unfinished, so a restart of all layout servers needs that cluster too."
+              .formatted(previous.clusterId()),
+          "Wait for 'sealstore standby start', or run it again.");
+    }
+
+    /** Returns the problem of a primary that one of {@code standbys} may have replaced. */
+    public static Problem ofUnconfirmedRole(List<RemoteCluster> standbys) {
       return new Problem(
           "The layout servers have restarted or paused, and the cluster refuses all transactions until its standby, clusterId=%s, confirms that it was not promoted."
-              .formatted(standby.clusterId()),
+              .formatted(
+                  String.join(" and ", standbys.stream().map(RemoteCluster::clusterId).toList())),
           "Start the standby, or repair the link to it. Only if it was not promoted and cannot answer, run 'sealstore standby stop'.");
     }
 

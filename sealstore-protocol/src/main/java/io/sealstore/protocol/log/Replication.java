@@ -3,6 +3,7 @@ package io.sealstore.protocol.log;
 import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.LogHistory.Timeline;
 import java.time.Instant;
+import java.util.List;
 
 /**
  * The role of a cluster in a pair of a primary and its standby (rule 19).
@@ -14,7 +15,6 @@ import java.time.Instant;
  * @param peerTimeline the newest timeline of the primary from which this standby may copy. In a
  *     primary, it marks a peer that was replaced by force.
  * @param skipOffset the offset to which this log has last skipped, without the entries below it
- * @param expectsHandover whether the peer of this standby may hand over, until this is the primary
  */
 public record Replication(
     Mode mode,
@@ -24,7 +24,7 @@ public record Replication(
     RemoteCluster peer,
     Timeline peerTimeline,
     long skipOffset,
-    @Since(value = 6, isIgnorable = true) boolean expectsHandover) {
+    @Since(value = 6, isIgnorable = true) Succession succession) {
   /** The first cluster version with a standby. */
   public static final int FIRST_VERSION = 5;
 
@@ -34,14 +34,28 @@ public record Replication(
   /** That of a cluster that has never had a standby. */
   public static final Replication NONE =
       new Replication(
-          Mode.PRIMARY, 0, 0, SharedHistory.NONE, RemoteCluster.NONE, NO_TIMELINE, 0, false);
+          Mode.PRIMARY,
+          0,
+          0,
+          SharedHistory.NONE,
+          RemoteCluster.NONE,
+          NO_TIMELINE,
+          0,
+          Succession.NONE);
 
   /**
    * That of a cluster that was bootstrapped as a standby, and serves nothing before it is paired.
    */
   public static final Replication UNPAIRED_STANDBY =
       new Replication(
-          Mode.STANDBY, 0, 0, SharedHistory.NONE, RemoteCluster.NONE, NO_TIMELINE, 0, false);
+          Mode.STANDBY,
+          0,
+          0,
+          SharedHistory.NONE,
+          RemoteCluster.NONE,
+          NO_TIMELINE,
+          0,
+          Succession.NONE);
 
   /**
    * A failover skips the term that a handover may have given to this cluster, and the next one.
@@ -133,7 +147,8 @@ public record Replication(
 
   /** Returns the state of a new standby of this primary, which {@code primary} describes. */
   public Replication createStandby(RemoteCluster primary) {
-    return new Replication(Mode.STANDBY, term, 0, history, primary, NO_TIMELINE, 0, false);
+    return new Replication(
+        Mode.STANDBY, term, 0, history, primary, NO_TIMELINE, 0, Succession.NONE);
   }
 
   /**
@@ -142,7 +157,14 @@ public record Replication(
   public Replication toNextTerm() {
     Mode nextMode = mode == Mode.PRIMARY ? Mode.STANDBY : Mode.PRIMARY;
     return new Replication(
-        nextMode, term + 1, termStartOffset, history, peer, NO_TIMELINE, skipOffset, false);
+        nextMode,
+        term + 1,
+        termStartOffset,
+        history,
+        peer,
+        NO_TIMELINE,
+        skipOffset,
+        Succession.NONE);
   }
 
   /**
@@ -152,7 +174,7 @@ public record Replication(
    * the higher term.
    */
   public Replication toFailoverTerm(long newHistoryId, long lastCopiedOffset, Instant time) {
-    boolean mayPeerFailOver = expectsHandover || lastCopiedOffset < termStartOffset;
+    boolean mayPeerFailOver = succession.expectsHandover() || lastCopiedOffset < termStartOffset;
     return new Replication(
         Mode.PRIMARY,
         term + FAILOVER_TERM_STEP + (mayPeerFailOver ? 2 * Math.max(0, time.getEpochSecond()) : 0),
@@ -161,55 +183,77 @@ public record Replication(
         peer,
         mayPeerFailOver ? NO_TIMELINE : createReplacementMarker(),
         skipOffset,
-        /* expectsHandover= */ false);
+        Succession.NONE);
   }
 
   /** Gives the term that this standby cannot take up back to its peer, as the one after it. */
   public Replication toDeclinedTerm() {
     return new Replication(
-        mode, term + 2, termStartOffset, history, peer, peerTimeline, skipOffset, expectsHandover);
+        mode, term + 2, termStartOffset, history, peer, peerTimeline, skipOffset, succession);
   }
 
   public Replication toDeposed() {
     return new Replication(
-        Mode.DEPOSED,
-        term,
-        termStartOffset,
-        history,
-        peer,
-        peerTimeline,
-        skipOffset,
-        expectsHandover);
+        Mode.DEPOSED, term, termStartOffset, history, peer, peerTimeline, skipOffset, succession);
   }
 
   public Replication withTermStartOffset(long offset) {
-    return new Replication(
-        mode, term, offset, history, peer, peerTimeline, skipOffset, expectsHandover);
+    return new Replication(mode, term, offset, history, peer, peerTimeline, skipOffset, succession);
   }
 
   public Replication withHistory(SharedHistory newHistory) {
     return new Replication(
-        mode, term, termStartOffset, newHistory, peer, peerTimeline, skipOffset, expectsHandover);
+        mode, term, termStartOffset, newHistory, peer, peerTimeline, skipOffset, succession);
   }
 
   public Replication withPeer(RemoteCluster newPeer) {
     return new Replication(
-        mode, term, termStartOffset, history, newPeer, peerTimeline, skipOffset, expectsHandover);
+        mode, term, termStartOffset, history, newPeer, peerTimeline, skipOffset, succession);
   }
 
   public Replication withPeerTimeline(Timeline timeline) {
     return new Replication(
-        mode, term, termStartOffset, history, peer, timeline, skipOffset, expectsHandover);
+        mode, term, termStartOffset, history, peer, timeline, skipOffset, succession);
   }
 
   public Replication withSkipOffset(long offset) {
     return new Replication(
-        mode, term, termStartOffset, history, peer, peerTimeline, offset, expectsHandover);
+        mode, term, termStartOffset, history, peer, peerTimeline, offset, succession);
   }
 
   public Replication withExpectedHandover() {
+    return withSuccession(new Succession(true, succession.releaseEpoch(), RemoteCluster.NONE));
+  }
+
+  public Replication withReleaseEpoch(long epoch) {
+    return withSuccession(new Succession(succession.expectsHandover(), epoch, RemoteCluster.NONE));
+  }
+
+  public Replication withPreviousStandby(RemoteCluster standby) {
+    return withSuccession(new Succession(false, 0, standby));
+  }
+
+  /** Returns the standby that this primary keeps when {@code next} becomes its peer, or none. */
+  public RemoteCluster selectPreviousStandby(RemoteCluster next) {
+    return listStandbys().stream()
+        .filter(standby -> standby.logId() != next.logId())
+        .findFirst()
+        .orElse(RemoteCluster.NONE);
+  }
+
+  /** Returns the clusters that can replace this primary by force, oldest first. */
+  public List<RemoteCluster> listStandbys() {
+    if (!hasStandby()) {
+      return List.of();
+    }
+    return succession.hasPreviousStandby()
+        ? List.of(succession.previousStandby(), peer)
+        : List.of(peer);
+  }
+
+  private Replication withSuccession(Succession newSuccession) {
     return new Replication(
-        mode, term, termStartOffset, history, peer, peerTimeline, skipOffset, true);
+        mode, term, termStartOffset, history, peer, peerTimeline, skipOffset, newSuccession);
   }
 
   /** No log has this timeline. It names the peer, so it does not apply to a later standby. */

@@ -125,7 +125,10 @@ public final class SimulatedProcess implements Scheduler, Network {
 
   @Override
   public RemoteConnection connectCluster(RemoteCluster cluster) {
-    return new SimulatedConnection(host.network.getRemoteHost(host.getId()));
+    Host remoteHost = host.network.getRemoteHost(host.getId());
+    // A primary has a second connection while it replaces its standby.
+    return new SimulatedConnection(
+        remoteHost.process == null ? remoteHost : host.network.getRemoteHost(host.getId() + "-2"));
   }
 
   /** Runs {@code event} now, after earlier work or a pause, or never if the process has ended. */

@@ -36,7 +36,8 @@ public final class ChangeTracker {
     }
     // Terms only grow, but another command can have restored the peer that this one saw.
     Replication current = layout.getReplication();
-    if (hasRoleChanged || (hasMissedEpoch && change.next().term() == current.term())) {
+    if (!change.next().hasSameRole(current)
+        && (hasRoleChanged || (hasMissedEpoch && change.next().term() == current.term()))) {
       return Optional.of(
           new RoleChanges.Refuse(
               "another command may have changed the cluster since this one started: it has mode=%s in term=%d and epoch=%d; check its status"

@@ -22,6 +22,8 @@ import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.RemoteConnection;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +36,10 @@ public final class PeerService {
   private final NodeContext context;
   private final Environment environment;
   private final Sequencer sequencer;
+  private final Map<Long, RemoteConnection> connectionsByLogId = new TreeMap<>();
 
   private @Nullable Mirror mirror;
   private @Nullable LagMeter lag;
-  private @Nullable RemoteConnection peerConnection;
   private boolean hasHandlers;
 
   /** Must follow the creation of {@code sequencer}, which has to learn each layout first. */
@@ -83,27 +85,32 @@ public final class PeerService {
 
   /** Only the sequencer nodes need a route to the other cluster. */
   private void forwardQuery(TermQuery request) {
-    Replication replication = context.layouts().getLayout().getReplication();
-    if (replication.hasStandby() && request.query().standbyLogId() == replication.peer().logId()) {
-      Environment remote = connectPeer(replication.peer());
-      for (String nodeId : replication.peer().toTopology().getNodeIds(Role.LAYOUT)) {
-        sendInNewEvent(remote, nodeId, request);
+    for (RemoteCluster standby : context.layouts().getLayout().getReplication().listStandbys()) {
+      if (request.query().standbyLogId() == standby.logId()) {
+        Environment remote = connectPeer(standby);
+        for (String nodeId : standby.toTopology().getNodeIds(Role.LAYOUT)) {
+          sendInNewEvent(remote, nodeId, request);
+        }
       }
     }
   }
 
-  /** Returns the environment of a primary's one connection in this epoch. */
+  /** Returns the environment of a primary's connection to {@code peer} in this epoch. */
   private Environment connectPeer(RemoteCluster peer) {
-    if (peerConnection == null || !peerConnection.isOpen()) {
-      closeConnections();
-      peerConnection = environment.connectCluster(peer);
-      peerConnection
+    RemoteConnection connection = connectionsByLogId.get(peer.logId());
+    if (connection == null || !connection.isOpen()) {
+      if (connection != null) {
+        connection.close();
+      }
+      connection = environment.connectCluster(peer);
+      connectionsByLogId.put(peer.logId(), connection);
+      connection
           .getEnvironment()
           .addMessageHandler(
               TermReport.class,
               (_, report) -> sendInNewEvent(environment, report.query().sender().nodeId(), report));
     }
-    return peerConnection.getEnvironment();
+    return connection.getEnvironment();
   }
 
   /** Only an event of {@code sender} transmits what it has queued. */
@@ -141,9 +148,7 @@ public final class PeerService {
     runIfMirror(Mirror::close);
     mirror = null;
     context.health().mirror = () -> MirrorHealth.NONE;
-    if (peerConnection != null) {
-      peerConnection.close();
-      peerConnection = null;
-    }
+    connectionsByLogId.values().forEach(RemoteConnection::close);
+    connectionsByLogId.clear();
   }
 }

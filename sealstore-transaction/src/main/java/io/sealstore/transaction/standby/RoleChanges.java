@@ -84,13 +84,20 @@ public final class RoleChanges {
     if (!other.peer().equals(standbyNodes)) {
       SharedHistory history =
           other.isPaired() ? other.history() : other.history().withId(primary.layout().logId());
+      RemoteCluster previous =
+          primary.layout().clusterVersion() < RoleLease.FIRST_VERSION
+              ? RemoteCluster.NONE
+              : other.selectPreviousStandby(standbyNodes);
       return new ChangePrimary(
           ReplicationChange.of(
-              primary.layout(), other.withHistory(history).withPeer(standbyNodes)));
+              primary.layout(),
+              other.withHistory(history).withPeer(standbyNodes).withPreviousStandby(previous)));
     }
     if (own.isPaired()) {
       return own.peer().equals(primaryNodes)
-          ? findDeficit(standby).<Step>map(Wait::ofChangeUnderWay).orElseGet(Finish::new)
+          ? findDeficit(standby)
+              .<Step>map(Wait::ofChangeUnderWay)
+              .orElseGet(() -> planRelease(primary))
           : new ChangeStandby(ReplicationChange.of(standby.layout(), own.withPeer(primaryNodes)));
     }
     if (termKey == LogHistory.NO_KEY) {
@@ -101,6 +108,21 @@ public final class RoleChanges {
     return new ChangeStandby(ReplicationChange.of(standby.layout(), next));
   }
 
+  /** A primary without a lease may have been replaced by its previous standby. */
+  private static Step planRelease(ClusterStatus primary) {
+    Replication replication = primary.layout().getReplication();
+    if (!replication.succession().hasPreviousStandby()) {
+      return new Finish();
+    }
+    return primary.isAvailable()
+        ? new ChangePrimary(
+            ReplicationChange.of(
+                primary.layout(), replication.withPreviousStandby(RemoteCluster.NONE)))
+        : Wait.ofChangeUnderWay(
+            "the primary keeps its previous standby while it is not available: "
+                + primary.problems());
+  }
+
   /** Plans {@code standby stop}. */
   public static Step planStop(Layout primary) {
     Replication replication = primary.getReplication();
@@ -109,7 +131,10 @@ public final class RoleChanges {
           "the cluster has mode=" + replication.mode() + "; --config must name the primary");
     }
     return replication.hasPeer()
-        ? new ChangePrimary(ReplicationChange.of(primary, replication.withPeer(RemoteCluster.NONE)))
+        ? new ChangePrimary(
+            ReplicationChange.of(
+                primary,
+                replication.withPeer(RemoteCluster.NONE).withPreviousStandby(RemoteCluster.NONE)))
         : new Finish();
   }
 
@@ -164,7 +189,7 @@ public final class RoleChanges {
   /** A standby first records that its peer may become a standby, which can be promoted by force. */
   private static Step planHandover(Layout standby, Layout primary) {
     Replication own = standby.getReplication();
-    return own.expectsHandover() || standby.clusterVersion() < RoleLease.FIRST_VERSION
+    return own.succession().expectsHandover() || standby.clusterVersion() < RoleLease.FIRST_VERSION
         ? new ChangePrimary(ReplicationChange.of(primary, primary.getReplication().toNextTerm()))
         : new ChangeStandby(ReplicationChange.of(standby, own.withExpectedHandover()));
   }
@@ -215,6 +240,10 @@ public final class RoleChanges {
             .filter(other -> other.peer().logId() != layout.logId());
     if (replacement.isPresent()) {
       return refuseReplacedStandby(replacement.get());
+    }
+    if (own.succession().isReleased()) {
+      return new Refuse(
+          "the primary has given up this standby, so it would commit again if it returned; promote its new standby, or restore a backup");
     }
     if (primaryStatus
         .filter(status -> status.isAvailable() && status.layout().isPrimary())

@@ -14,6 +14,7 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.log.Succession;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -134,13 +135,13 @@ public record AcceptorState(
                 .withClusterVersion(
                     Replication.FIRST_VERSION, AcceptorState.class, AcceptorState::hasReplication)
                 .withClusterVersion(
-                    RoleLease.FIRST_VERSION, AcceptorState.class, AcceptorState::expectsHandover))
+                    RoleLease.FIRST_VERSION, AcceptorState.class, AcceptorState::hasSuccession))
         .withSecondCopy();
   }
 
-  private boolean expectsHandover() {
-    return layout.getReplication().expectsHandover()
-        || acceptedLayout.getReplication().expectsHandover();
+  private boolean hasSuccession() {
+    return !layout.getReplication().succession().equals(Succession.NONE)
+        || !acceptedLayout.getReplication().succession().equals(Succession.NONE);
   }
 
   private boolean hasReplication() {

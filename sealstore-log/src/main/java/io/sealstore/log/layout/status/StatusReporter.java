@@ -20,6 +20,7 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Succession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,7 @@ public final class StatusReporter {
       addServingOutages(problems);
       addIncompleteRestore(problems);
       if (!cluster.getRoleLease().isValid()) {
-        problems.add(Problem.ofUnconfirmedRole(layout.getReplication().peer()));
+        problems.add(Problem.ofUnconfirmedRole(layout.getReplication().listStandbys()));
       }
       isAvailable = problems.isEmpty();
       if (isAvailable && progress.isOutage()) {
@@ -101,6 +102,10 @@ public final class StatusReporter {
       addStripeCountMismatch(planner, problems);
       addFullReaders(problems);
       leases.findAbsentStandby().ifPresent(problems::add);
+      Succession succession = layout.getReplication().succession();
+      if (succession.hasPreviousStandby()) {
+        problems.add(Problem.ofUnfinishedReplacement(succession.previousStandby()));
+      }
       cluster
           .getAmendments()
           .findRequestedRole(layout)

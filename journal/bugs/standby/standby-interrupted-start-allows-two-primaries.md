@@ -1,0 +1,23 @@
+# An interrupted replacement of the standby allowed two primaries
+
+**Found by** an independent tester (a model) of the standby.
+
+**Symptom.** `standby start` for a new standby was killed after its first step. The primary died, and the previous standby was promoted by force. The primary returned, took its lease from the new standby, and sold the seat again.
+
+**Cause.** The first step replaced the primary's only peer, while the previous standby stayed the only complete copy, and could be promoted. That step also gave its controller a lease, even in a primary that had none.
+
+| Option | Result |
+|---|---|
+| The previous standby refuses a promotion from the first step on | No cluster could be promoted during the whole first copy. |
+| The primary changes its peer only in the last step | The new standby could then be promoted without the primary's knowledge. |
+| **The primary needs both until the last step** | Chosen. |
+
+**Fix.** The layout keeps the previous standby, and a layout server without a lease needs a quorum of each. A lease outlasts the change, which starts none. The last step of `standby start` releases the previous standby,
+if the new one has caught up and the primary is available. A standby that sees its release, also by `standby stop`, stores it and refuses `--force` until its next `standby start`.
+
+**What no protocol can do.** A standby that was cut off before its release has the state of one that was never released. If the primary kept waiting for it, a dead standby could never be replaced. So the operator must not promote it.
+If a second replacement begins before the first has finished, the primary keeps the oldest standby, which is the complete one.
+
+**Cost.** One more epoch change per replacement. Until then `status` lists a problem, and a restart of all layout servers needs the previous standby or `standby stop`.
+
+**Tests.** In `ReturningPrimaryScenarioTest`, `needsPreviousStandbyUntilItsReplacementHasFinished`, `needsOnlyNewStandbyAfterReplacement` and `promotesReleasedStandbyOnlyAfterItsNextStart`. `standby_return_model.pml` has two mutants for it.
