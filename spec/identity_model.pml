@@ -15,6 +15,7 @@
 
 hidden byte single_history;       /* no node of the current log uses a layout of the former one */
 hidden byte only_former_disk_exits;
+hidden byte leaves_former_log_once;
 
 #ifdef MUTANT_RULE_15_MESSAGE_WITHOUT_ID
 #define IS_DELIVERED(senderId, receiverId) true
@@ -35,6 +36,9 @@ byte formerLayoutDiskCount;
 byte clientLog = FORMER;
 byte newClientLog;
 byte emptyLayoutNodeId; /* a spare that has started empty, and that no layout has named */
+
+byte disklessId, abandonedId;
+bool hasLeftFormerLog; /* used only by the properties */
 
 byte storedId;   /* the spare's owner file */
 bool isMarkedEmpty; /* its owner file exists, and names no log */
@@ -171,6 +175,24 @@ inline leave_as_layout_node() {
   emptyLayoutNodeId = FORMER + CURRENT - emptyLayoutNodeId
 }
 
+/* A gateway or reader. Former layout nodes have restarted, so no layout names them, however many they are. */
+inline join_without_disk(index, isNamed) {
+  disklessId == NO_LOG && (!isNamed || FORMER + index == CURRENT) &&
+  (isNamed || FORMER + index != abandonedId) ->
+  CHECK(leaves_former_log_once, FORMER + index == CURRENT || !hasLeftFormerLog);
+  disklessId = FORMER + index
+}
+
+/* A named server of the current log is among f+1 that answer. */
+inline leave_without_disk() {
+  disklessId == FORMER ->
+#ifndef MUTANT_RULE_15_ABANDONED_LOG_FORGOTTEN
+  abandonedId = disklessId;
+#endif
+  hasLeftFormerLog = true;
+  disklessId = NO_LOG
+}
+
 /* A gateway that has just resumed is not stalled, but only the current log's replicas confirm a barrier. */
 inline invite_client(index) {
 #ifndef MUTANT_RULE_15_INVITATION_WITHOUT_BARRIER
@@ -207,6 +229,10 @@ active proctype cluster() {
   STEP(leave_log())
   ANY(LAYOUT_NODE_COUNT, join_as_layout_node)
   STEP(leave_as_layout_node())
+#ifdef WITH_DISKLESS_NODE
+  ANY_PAIR(2, 2, join_without_disk)
+  STEP(leave_without_disk())
+#endif
   STEP(load_directory_without_id())
   STEP(store_log_id())
   ANY_PAIR(2, 2, set_read_errors)

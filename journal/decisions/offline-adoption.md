@@ -47,6 +47,7 @@ cluster would need a second distribution of the file, and a former host returns 
 ## What remains
 
 - If every true copy of an entry is lost, a former disk with another entry there looks like a replaced replica (`adoption-limit-all-copies-lost`). That is outside the failure model.
+  Entries of those versions hold nothing that names their log, so only a second copy tells the two apart. Refusing both would lose the only true copies in `adoptsReplacedReplicaThatHasOnlyCopies`. `servesNoFormerEntryAfterLossOfAllTrueCopies` is expected to fail.
 - A cut-off gateway of a former cluster sees what it would see in any partition, and so answers `STALE` reads.
 - A bare position names no log. Feeds and conditions accept a `logId` with it.
 

@@ -16,6 +16,12 @@ generation end, or above any time between there and a reset. The margin exists b
 
 **Cost.** `restore --time` reads the log files from its generation to the end of the backup. Damage after the point does not fail it.
 
-**What remains.** Without a reset, a jump leaves no trusted evidence once real time has passed it. A time within a jump of up to 10 s is off by as much.
+**What remains** after [the second fix](../../decisions/backup-under-clock-jumps.md) is a jump after which no stored reading is lower. **No fix is possible for that,** also with more readings.
 
-**Tests.** `TimeSearchTest`, `ResetTimeTest.restoresTimeAfterResetAndRefusesTimeBetweenJumpAndReset`.
+| Further evidence | Why it does not decide |
+|---|---|
+| Each node's monotonic clock | It ends with its process, and may stop in a suspension. A cluster that is off for an hour has the same readings as one that restarts at once with clocks an hour ahead. A time within that hour includes the next commit only in the second case. |
+| The same, in a node that keeps running | It shows the jump, but not which side is right. If the clocks stay ahead, every later time is wrong too, as if they had been wrong from the start. Refusing all those times would also follow each correction of slow clocks. |
+| The clock of the backup's host | It can share the cluster's time source, and a single backup sees no commit when it happens. |
+
+**Tests.** `TimeSearchTest`, in which `includesCommitWhoseJumpNoLaterReadingShows` is expected to fail, and `ResetTimeTest.restoresTimeAfterResetAndRefusesTimeBetweenJumpAndReset`.

@@ -16,7 +16,8 @@ The majority must now include a named incarnation, which a log that has not run 
 `ClusterAdmin.fetchLayout` still returned 0.1 s after any f+1 replies, so a backup or a restore took the former log if its two hosts were that much faster. It now does so only if one of them is available.
 Otherwise it waits up to 2 s for the others (`ClusterAdminTest`, with mock servers).
 
-**What remains.** If the current log has at most half of the configured layout nodes, the former ones keep running, and a restarted gateway or reader can join them. `status` then shows it as silent.
-The model has three layout nodes, so it does not reach the new condition.
+**Second fix,** by a developer (a model). If the current log has at most half of the configured layout nodes, the former ones keep running, and a restarted gateway or reader stayed with them if they answered first.
+A node without a disk now leaves a log that has not run since it started, for one with f+1 layout nodes of which one is named. Its next incarnation ignores the unnamed nodes of that log, which could always be the faster ones.
+Waiting for a named answer before the first join was rejected, because no node is named after a restart of the whole cluster, and every such restart would wait.
 
-**Tests.** `LogConflictScenarioTest.refusesFormerDisksOfTwoSpares` and `ClusterStatusTest`.
+**Tests.** `LogConflictScenarioTest.refusesFormerDisksOfTwoSpares`, `leavesFormerLayoutNodesThatAnswerFirst` and `ClusterStatusTest`.

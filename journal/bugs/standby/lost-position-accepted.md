@@ -16,4 +16,4 @@ Refusing every position below such a backup's checkpoint would be safe, but woul
 
 **Cost.** One more round trip in a deletion with a bound, and in those requests if they have a minimum position. A bound beyond the end of the log is now refused.
 
-**Tests.** `LostPositionScenarioTest.refusesLostPositionForDeletionsFeedsAndIds`, `refusesLostBoundOfDeletionInTransaction` and `StandbyTest.restoreKeepsRefusingPositionThatFailoverHasLost`.
+**Tests.** `LostPositionScenarioTest.refusesLostPositionForDeletionsFeedsAndIds`, `refusesLostBoundOfDeletionInTransaction` and `StandbyTest.restoreKeepsRefusingPositionThatFailoverHasLost`. `restoreOfVersion5BackupKeepsRefusingLostPosition` is expected to fail.

@@ -7,6 +7,7 @@ import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.server.disk.FileSystemShare;
+import io.sealstore.server.identity.AbandonedLog;
 import io.sealstore.tools.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,13 +41,14 @@ final class ServerCommand implements Callable<Integer> {
             .withFileSystemShare(
                 FileSystemShare.countStorageNodes(cluster, config.clusterFile, nodeId));
     var warmUp = WarmUp.startWarmUp(cluster, cluster.getNode(nodeId));
+    var abandonedLog = new AbandonedLog();
     var server =
         new NodeServer(
             config.clusterFile,
             nodeId,
             isInsecureAllowed,
             (context, disk) -> {
-              NodeRoles.start(context, disk, settings);
+              NodeRoles.start(context, disk, settings, abandonedLog);
               warmUp.attachTo(context);
             });
     var stopped = new CountDownLatch(1);

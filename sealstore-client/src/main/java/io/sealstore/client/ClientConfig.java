@@ -241,6 +241,11 @@ public final class ClientConfig {
         second.clusterId());
   }
 
+  /** Returns whether this is a result of {@link #withStandby}. */
+  public boolean hasStandby() {
+    return standby != null;
+  }
+
   @Nullable ClientConfig findStandby() {
     return standby == null
         ? null

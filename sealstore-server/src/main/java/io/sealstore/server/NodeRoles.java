@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.AdminMessage.TraceReply;
 import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.server.access.SettingsService;
+import io.sealstore.server.identity.AbandonedLog;
 import io.sealstore.server.identity.LogGuard;
 import io.sealstore.server.recovery.RequestGate;
 import io.sealstore.server.recovery.StandbyGate;
@@ -37,6 +38,12 @@ public final class NodeRoles {
 
   /** Starts the roles that the topology gives this node. Their handlers keep them reachable. */
   public static void start(NodeContext context, Disk disk, NodeSettings settings) {
+    start(context, disk, settings, new AbandonedLog());
+  }
+
+  /** All incarnations of one process share {@code abandonedLog}. */
+  public static void start(
+      NodeContext context, Disk disk, NodeSettings settings, AbandonedLog abandonedLog) {
     Environment environment = context.environment();
     environment.addMessageHandler(
         MetricsRequest.class,
@@ -63,7 +70,7 @@ public final class NodeRoles {
         .setReadinessGauge(
             "process", "The process is not stopping", () -> !context.health().isStopping);
     var node = context.getTopology().getNode(environment.getSelf().nodeId());
-    var guard = new LogGuard(context, disk);
+    var guard = new LogGuard(context, disk, abandonedLog);
     for (Role role : Role.values()) {
       if (node.hasRole(role)) {
         var _ =

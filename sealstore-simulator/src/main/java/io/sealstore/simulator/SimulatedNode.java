@@ -16,6 +16,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.server.GracefulStop;
 import io.sealstore.server.NodeRoles;
+import io.sealstore.server.identity.AbandonedLog;
 import io.sealstore.server.identity.FormerLogException;
 import io.sealstore.simulator.disk.InjectedDiskFault;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -40,6 +41,7 @@ public final class SimulatedNode {
   private final Simulation simulation;
   private ClusterSpec spec;
   private final Host host;
+  private final AbandonedLog abandonedLog = new AbandonedLog();
   private final Consumer<Layout> layoutObserver;
   private SimulatedDirectory directory;
   private @Nullable FormerLog formerLog;
@@ -150,7 +152,7 @@ public final class SimulatedNode {
     started.layouts().addListener(layoutObserver);
     var startedDisk = new SimulatedDisk(process, directory, () -> diskDelayNanos.getAsLong());
     disk = startedDisk;
-    process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
+    process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings(), abandonedLog));
   }
 
   /** Installs another release, which the next incarnation runs. */

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A data directory without a log id is of a former log. */
 class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
@@ -301,6 +303,24 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
     formerDirectories.forEach(SimulatedNode::replaceDirectory);
 
     checkRefusal("node=storage-0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "adoption-limit-all-copies-lost",
+      withExceptions = AssertionFailedError.class)
+  void servesNoFormerEntryAfterLossOfAllTrueCopies() throws IOException {
+    createUntrimmedCluster();
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, RECORD_COUNT);
+    keepFormerDirectories("storage-0");
+    stopDuringRepair("storage-1", "storage-0");
+    formerDirectories.forEach(SimulatedNode::replaceDirectory);
+    cluster.adoptDirectories("storage-1");
+
+    startNodesExcept("storage-1");
+
+    assertThat(cluster.countRecords(FormerLogs.TABLE, RECORD_COUNT)).isEqualTo(0);
   }
 
   @ParameterizedTest

@@ -6,10 +6,13 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.LogReport;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node of the current log keeps running while layout nodes answer from a former log. */
 class LogConflictScenarioTest {
@@ -155,6 +158,42 @@ class LogConflictScenarioTest {
       cluster.runFor(Duration.ofSeconds(5));
 
       assertThat(server.findMember()).isEqualTo(member);
+    }
+  }
+
+  /** The current log has only half of the layout nodes, so the former ones keep running. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-0", "reader-0"})
+  void leavesFormerLayoutNodesThatAnswerFirst(String nodeId) {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 3)) {
+      cluster.getNode("layout-5").kill();
+      mountFormerDisksOnReplacedServers(cluster);
+      List<String> serverIds = cluster.getLayout().layoutServers().getNodeIds();
+      SimulatedNode node = cluster.getNode(nodeId);
+      node.kill();
+      MessageRule delay =
+          cluster
+              .getNetwork()
+              .holdMessages(
+                  sent -> serverIds.contains(sent.senderId()) && sent.receiverId().equals(nodeId));
+      node.start();
+      cluster.runFor(ANSWER_DURATION);
+      assertThat(node.hasFormerLog()).isTrue();
+
+      delay.releaseMessages();
+      cluster.waitUntil(() -> !node.hasFormerLog(), Duration.ofSeconds(5));
+      Runnable repair = cluster.getNetwork().blockLinks(serverIds, List.of(nodeId));
+      cluster.runFor(Duration.ofSeconds(5));
+      assertThat(node.hasFormerLog()).isFalse();
+      repair.run();
+
+      cluster.pollUntil(
+          "the node is in the current log",
+          () ->
+              cluster.fetchStatus().stream()
+                  .flatMap(status -> status.nodes().stream())
+                  .anyMatch(status -> status.isUp() && status.member().equals(node.findMember())));
+      assertThat(cluster.getNode("layout-0").hasFormerLog()).isTrue();
     }
   }
 

@@ -2,7 +2,7 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
@@ -10,7 +10,11 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.Envelope;
 import io.sealstore.protocol.Role;
+import io.sealstore.tools.backup.BackupDirectory;
+import io.sealstore.tools.backup.BackupManifest;
 import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
@@ -21,6 +25,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.JsonNode;
 
 /** A primary and its standby as processes, driven through the commands of the manual. */
@@ -148,6 +154,16 @@ class StandbyTest {
 
   @Test
   void restoreKeepsRefusingPositionThatFailoverHasLost() throws Exception {
+    checkLostPositionAfterRestore(/* hasLostRanges= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lost-position-accepted", withExceptions = AssertionFailedError.class)
+  void restoreOfVersion5BackupKeepsRefusingLostPosition() throws Exception {
+    checkLostPositionAfterRestore(/* hasLostRanges= */ false);
+  }
+
+  private void checkLostPositionAfterRestore(boolean hasLostRanges) throws Exception {
     Key seat = Key.of("seat", "a");
     Path backup = directory.resolve("backup");
     Position copied;
@@ -171,20 +187,49 @@ class StandbyTest {
 
     try (var restored = createCluster("restored")) {
       restored.startNodes();
-      restored
-          .runSubcommand("restore", "--from", backup, "--position", lost.value())
-          .assertFailure("lost in a forced failover");
+      if (hasLostRanges) {
+        restored
+            .runSubcommand("restore", "--from", backup, "--position", lost.value())
+            .assertFailure("lost in a forced failover");
+      } else {
+        removeLostRanges(backup);
+      }
       restored.runSubcommand("restore", "--from", backup).assertSuccess();
       try (var client = restored.connectClient()) {
         var options = TransactionOptions.DEFAULT;
         assertThat(
                 client.runReadOnly(options.withMinimumPosition(copied), tx -> tx.get(seat)).value())
             .isPresent();
-        assertThatThrownBy(
-                () -> client.runReadOnly(options.withMinimumPosition(lost), tx -> tx.get(seat)))
-            .hasMessageContaining("is not in this cluster");
+        Throwable failure =
+            catchThrowable(
+                () -> client.runReadOnly(options.withMinimumPosition(lost), tx -> tx.get(seat)));
+        assertThat(failure != null).as("the read is refused").isTrue();
+        assertThat(failure).hasMessageContaining("is not in this cluster");
       }
     }
+  }
+
+  /** Writes the manifest as cluster version 5 does. */
+  private static void removeLostRanges(Path backup) throws Exception {
+    BackupManifest old = new BackupDirectory(backup).readManifest();
+    var manifest =
+        new BackupManifest(
+            old.backupId(),
+            old.clusterId(),
+            old.logId(),
+            old.shardCount(),
+            old.checkpoints(),
+            old.checkpointBytes(),
+            old.segments(),
+            old.summary(),
+            old.lastTimeMillis(),
+            old.initialBytes(),
+            old.witness(),
+            old.endsInRestore(),
+            List.of());
+    var envelope =
+        new Envelope<>(BackupManifest.class, /* version= */ 4, new DiskOwner("", "backup"));
+    Files.write(backup.resolve("manifest"), envelope.encode(manifest));
   }
 
   private static void assertDeletionsAreRefused(HttpEndpoint gateway, Position lost)

@@ -42,6 +42,7 @@ public final class LogGuard {
   private final Environment environment;
   private final ClusterView cluster;
   private final Disk roleDisk;
+  private final AbandonedLog abandonedLog;
 
   /** Null if no role of this node uses the disk. */
   private final @Nullable OwnedDisk ownedDisk;
@@ -58,8 +59,16 @@ public final class LogGuard {
   private @Nullable ReadBarrier gatewayBarrier;
   private boolean hasBeenNamed;
 
-  public LogGuard(NodeContext context, Disk disk) {
+  /**
+   * Whether a layout node of this log was named, or an epoch has begun, since this node started.
+   */
+  private boolean hasLogRun;
+
+  private long firstEpoch;
+
+  public LogGuard(NodeContext context, Disk disk, AbandonedLog abandonedLog) {
     this.context = context;
+    this.abandonedLog = abandonedLog;
     this.environment = context.environment();
     this.cluster = new ClusterView(context);
     Topology.Node node = context.getTopology().getNode(environment.getSelf().nodeId());
@@ -73,7 +82,8 @@ public final class LogGuard {
       // Only refuses the directory of another node, whose own is then probably misplaced too.
       disk.submit(Disk.Queue.BACKGROUND, new OwnerFile(DiskOwner.of(context))::read, _ -> {});
     }
-    context.layouts().addListener(_ -> hasBeenNamed |= isNamed());
+    context.layouts().addListener(this::handleLayout);
+    environment.addMessageHandler(LogReport.class, (_, report) -> hasLogRun |= report.isNamed());
     environment.setLogMismatchHandler(this::handleMismatch);
     // The next incarnation of that layout node can belong to this log.
     environment.addDisconnectHandler(peer ->
@@ -88,6 +98,12 @@ public final class LogGuard {
   /** Makes this node answer the clients of another log, as a gateway must. */
   public void setGatewayBarrier(ReadBarrier barrier) {
     gatewayBarrier = barrier;
+  }
+
+  private void handleLayout(Layout layout) {
+    firstEpoch = firstEpoch == 0 ? layout.epoch() : firstEpoch;
+    hasBeenNamed |= isNamed();
+    hasLogRun |= hasBeenNamed || layout.epoch() > firstEpoch;
   }
 
   private void handleMismatch(Peer sender, long senderLogId, Message message) {
@@ -135,7 +151,8 @@ public final class LogGuard {
    */
   private boolean recordLogAnswer(Peer sender, long senderLogId, Message message) {
     String senderId = findLayoutNodeId(sender);
-    if (senderId == null) {
+    boolean isSenderNamed = message instanceof LogReport report && report.isNamed();
+    if (senderId == null || (senderLogId == abandonedLog.logId && !isSenderNamed)) {
       return false;
     }
     logIdsByLayoutNodeId.put(senderId, senderLogId);
@@ -193,7 +210,8 @@ public final class LogGuard {
 
   /**
    * Ends the incarnation if another log has f+1 layout nodes, and its own cannot have a quorum. A
-   * layout node that no layout names also yields to most layout nodes.
+   * layout node that no layout names also yields to most layout nodes, and a node without a disk to
+   * a log that runs if its own does not.
    */
   private void recordConflict(Peer sender, long senderLogId, LogReport report) {
     String senderId = findLayoutNodeId(sender);
@@ -218,8 +236,9 @@ public final class LogGuard {
             && cluster.getLayoutNodeIds().contains(environment.getSelf().nodeId())
             && (report.isNamed() || isUnused)
             && !isNamed();
+    boolean isAbandoned = ownedDisk == null && report.isNamed() && !hasLogRun;
     if (conflictNanosByNodeId.size() <= tolerance
-        || (remainingServerCount > tolerance && !isOutvoted)) {
+        || (remainingServerCount > tolerance && !isOutvoted && !isAbandoned)) {
       return;
     }
     String detail =
@@ -227,6 +246,7 @@ public final class LogGuard {
             .formatted(environment.getLogId(), conflictNanosByNodeId.keySet(), senderLogId);
     var restart = new FormerLogException("this process has " + detail);
     if (ownedDisk == null) {
+      abandonedLog.logId = isAbandoned ? environment.getLogId() : LogIds.NONE;
       throw restart;
     }
     if (!isUnused) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.tools.admin.ClusterAdmin;
@@ -113,7 +114,7 @@ public final class ContinuousBackup {
   }
 
   /** It holds no lease meanwhile, which would fill the standby's disks. */
-  private void waitUntilPromoted(ClientConfig config) throws InterruptedException {
+  private void waitUntilPromoted(ClientConfig config) throws IOException, InterruptedException {
     hasReachedCluster = true;
     progress.printLine("Waiting until the cluster is the primary.");
     while (isStandby(config)) {
@@ -121,12 +122,19 @@ public final class ContinuousBackup {
     }
   }
 
-  private static boolean isStandby(ClientConfig config) {
+  /** Throws at the standby of another log, whose promotion the series could not follow. */
+  private boolean isStandby(ClientConfig config) throws IOException {
+    Layout layout;
     try (var admin = new ClusterAdmin(config)) {
-      return !admin.fetchLayout().isPrimary();
+      layout = admin.fetchLayout();
     } catch (IOException _) {
       return false;
     }
+    Generation newest = layout.isPrimary() ? null : series.findNewestGeneration();
+    if (newest != null && newest.manifest().logId() != layout.logId()) {
+      throw newest.directory().createForeignLogException(newest.manifest().clusterId());
+    }
+    return !layout.isPrimary();
   }
 
   /** A file that is being edited must not end the backup. */

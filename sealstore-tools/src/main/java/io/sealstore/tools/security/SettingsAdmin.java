@@ -2,10 +2,12 @@ package io.sealstore.tools.security;
 
 import io.sealstore.Key;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
 import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.IncompleteCommandException;
@@ -13,6 +15,7 @@ import io.sealstore.tools.admin.PeerCluster;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.IdentityRule;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +47,14 @@ public final class SettingsAdmin implements AutoCloseable {
     this.admin = new ClusterAdmin(config);
   }
 
+  /** Fails at once if the only cluster of this client is no primary. */
   public ClusterSettings fetchSettings() {
+    if (!config.hasStandby() && !mayBePrimary()) {
+      throw new NotAppliedException(
+          NotAppliedException.Reason.INVALID_REQUEST,
+          null,
+          Refusal.NOT_PRIMARY_PREFIX + "run this command on the primary");
+    }
     return record.fetchSnapshot().settings();
   }
 
@@ -112,6 +122,14 @@ public final class SettingsAdmin implements AutoCloseable {
           e);
     }
     return deleter.getDeletedCount();
+  }
+
+  private boolean mayBePrimary() {
+    try {
+      return admin.fetchLayout().isPrimary();
+    } catch (IOException _) {
+      return true; // The gateways can serve without a layout server.
+    }
   }
 
   /** Returns a version of the settings without the drop. */

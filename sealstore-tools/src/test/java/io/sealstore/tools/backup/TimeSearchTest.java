@@ -11,6 +11,8 @@ import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchStamp;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class TimeSearchTest {
   private static final long AHEAD_MILLIS = 3_600_000;
@@ -34,6 +36,20 @@ class TimeSearchTest {
     search.addGenerationEnd(7, 110);
 
     assertThat(search.finishSearch()).isEqualTo(Position.getSnapshotAt(7));
+  }
+
+  /** The second commit was at the time 95, on clocks that were 505 ms ahead only then. */
+  @Test
+  @ExpectedToFail(
+      value = "restore-time-stops-at-clock-jump",
+      withExceptions = AssertionFailedError.class)
+  void includesCommitWhoseJumpNoLaterReadingShows() {
+    search.addBatch(1, encodeBatch(90));
+    search.addBatch(2, encodeBatch(600, /* barrierOffset= */ 1));
+    search.addBatch(3, encodeBatch(700, /* barrierOffset= */ 2));
+    search.addGenerationEnd(3, 710);
+
+    assertThat(search.finishSearch()).isEqualTo(Position.getSnapshotAt(2));
   }
 
   @Test
