@@ -187,6 +187,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Attacks on the checkpoint files](measurements/attacks-on-checkpoint-files.md)
 - [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
 - [Histories with log time, and `reset-time` under faults](measurements/histories-with-log-time.md)
+- [Histories after the speed work of 0.5.0](measurements/histories-after-speed-work.md)
 - [Bounds and state counts of the models](measurements/model-bounds.md)
 - [Do the new tests fail on the first release?](measurements/tests-against-first-release.md)
 

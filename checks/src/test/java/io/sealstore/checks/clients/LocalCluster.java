@@ -44,6 +44,21 @@ final class LocalCluster {
     return SealstoreClient.connect(ClientConfig.load(configFile));
   }
 
+  void writeCheckpoint() throws Exception {
+    runCommand("checkpoint", "--config", configFile.toString());
+  }
+
+  /** Kills the node, starts it again, and waits until the cluster is healthy. */
+  void restartNode(String nodeId) throws Exception {
+    String pidLine = Files.readString(directory.resolve("pids").resolve(nodeId + ".pid"));
+    ProcessHandle process =
+        ProcessHandle.of(Long.parseLong(pidLine.split("\\s", -1)[0])).orElseThrow();
+    process.destroyForcibly();
+    process.onExit().get();
+    startNodes();
+    runCommand("status", "--wait", "--config", configFile.toString());
+  }
+
   private String runCommand(String... arguments) throws Exception {
     List<String> command =
         new ArrayList<>(List.of(System.getProperty("distribution") + "/bin/sealstore"));

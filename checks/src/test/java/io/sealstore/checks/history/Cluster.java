@@ -263,7 +263,9 @@ final class Cluster {
                 + " -XX:ActiveProcessorCount="
                 + Main.getOption("processors", 2)
                 + " -Dsealstore.readerMemoryLimitMiB="
-                + Main.getOption("memory", 1000));
+                + Main.getOption("memory", 1000)
+                + " -Dsealstore.logLevel="
+                + Main.OPTIONS.getOrDefault("loglevel", "INFO"));
     builder.environment().put("SEALSTORE_WARM_UP", Main.OPTIONS.getOrDefault("warm", "false"));
     if (Nemesis.usesClocks()) {
       if (!Files.exists(directory.resolve(node.id + ".offset"))) {

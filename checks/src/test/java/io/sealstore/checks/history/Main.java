@@ -225,7 +225,7 @@ public final class Main {
                   for (int number = 0; number < getOption("filler", 0); number++) {
                     tx.put(
                         io.sealstore.Key.of("filler", partition, "filler-sort-key-" + number),
-                        new byte[0]);
+                        new byte[getOption("fillerbytes", 0)]);
                   }
                   return true;
                 });
