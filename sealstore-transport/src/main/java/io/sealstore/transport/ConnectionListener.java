@@ -49,6 +49,8 @@ final class ConnectionListener {
     }
     var peer = new InboundPeer(host, channel);
     host.inboundPeers.addPeer(peer);
+    // The peer learns of the end in a task, which can follow that of the next accepted channel.
+    channel.closeFuture().addListener(unused -> host.inboundPeers.removePeer(peer));
     handshakes.addChannel(channel, () -> evictPeer(peer, channel));
     if (tlsAcceptor == null) {
       peer.attachChannel(channel);

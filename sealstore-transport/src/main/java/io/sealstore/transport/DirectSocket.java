@@ -49,6 +49,9 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   /** The memory of a queued buffer apart from its content. */
   private static final int BUFFER_OVERHEAD_BYTES = 96;
 
+  /** Beyond this, a queue is worth the copies that free the unused parts of its buffers. */
+  private static final int MAX_UNCOMPACTED_BYTES = 1 << 20;
+
   /** Linux's shortest. Once it has expired, a socket acknowledges the next segments at once. */
   private static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
@@ -169,8 +172,10 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
       frames.release();
       return;
     }
-    queuedFrames.add(frames);
-    queuedFrameBytes += frames.writerIndex() + BUFFER_OVERHEAD_BYTES;
+    boolean isBacklogged = blockedOutput != null || queuedFrameBytes > MAX_UNCOMPACTED_BYTES;
+    ByteBuf buffer = isBacklogged ? Sockets.compactBuffer(frames) : frames;
+    queuedFrames.add(buffer);
+    queuedFrameBytes += Sockets.getAllocatedBytes(buffer) + BUFFER_OVERHEAD_BYTES;
     updateUnsentBytes();
   }
 
@@ -180,8 +185,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
     try {
       sendQueuedFrames();
       if (frames != null && !sendFrames(frames)) {
-        // The limits count content, which can be a small part of a recycled buffer.
-        queueFrames(frames.capacity(frames.writerIndex()));
+        queueFrames(frames);
         isConsumed = false;
       }
       updateUnsentBytes();
@@ -293,7 +297,8 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   }
 
   private void updateUnsentBytes() {
-    long sizeBytes = queuedFrameBytes + (blockedOutput == null ? 0 : blockedOutput.capacity());
+    long sizeBytes =
+        queuedFrameBytes + (blockedOutput == null ? 0 : Sockets.getAllocatedBytes(blockedOutput));
     if (sizeBytes != unsentBytes) {
       unsentBytes = sizeBytes;
       listener.recordUnsentBytes(sizeBytes);
@@ -355,7 +360,7 @@ abstract class DirectSocket implements EstablishedSocket, EpollIoHandle {
   private void sendQueuedFrames() throws IOException {
     while (queuedFrameBytes > 0 && sendFrames(queuedFrames.element())) {
       ByteBuf frames = queuedFrames.remove();
-      queuedFrameBytes -= frames.writerIndex() + BUFFER_OVERHEAD_BYTES;
+      queuedFrameBytes -= Sockets.getAllocatedBytes(frames) + BUFFER_OVERHEAD_BYTES;
       frames.release();
     }
   }

@@ -3,12 +3,14 @@ package io.sealstore.transport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -48,6 +50,17 @@ public final class Sockets {
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES);
 
+  /**
+   * Registers accepted channels after the loop's batch of events. A new descriptor can have the
+   * number of one that was closed during that batch, whose events Netty dispatches by number.
+   */
+  private static final class AcceptDeferrer extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object acceptedChannel) {
+      context.executor().execute(() -> context.fireChannelRead(acceptedChannel));
+    }
+  }
+
   private Sockets() {}
 
   static Channel createChannel() {
@@ -65,6 +78,7 @@ public final class Sockets {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptPolicy())
+            .handler(new AcceptDeferrer())
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -106,6 +120,25 @@ public final class Sockets {
   public static void abortChannel(Channel channel) {
     ChannelHandlerContext firstHandler = channel.pipeline().firstContext();
     var unused = firstHandler == null ? channel.close() : firstHandler.close();
+  }
+
+  /** Returns the memory that {@code buffer} occupies, which in a pool can exceed its capacity. */
+  static int getAllocatedBytes(ByteBuf buffer) {
+    return buffer.writerIndex() + buffer.maxFastWritableBytes();
+  }
+
+  /**
+   * Takes over {@code buffer}, and returns its readable bytes in one with at most a quarter more
+   * memory, which is the step between the pool's size classes.
+   */
+  static ByteBuf compactBuffer(ByteBuf buffer) {
+    int sizeBytes = buffer.readableBytes();
+    if (getAllocatedBytes(buffer) <= sizeBytes + sizeBytes / 4) {
+      return buffer;
+    }
+    ByteBuf copy = ALLOCATOR.directBuffer(sizeBytes).writeBytes(buffer);
+    buffer.release();
+    return copy;
   }
 
   /** Returns the size of what was written to {@code channel} but not yet to its socket. */

@@ -8,9 +8,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits on unsent output bound the memory only if a socket counts what its buffers occupy. */
 class UnsentBytesTest {
@@ -26,13 +27,26 @@ class UnsentBytesTest {
     assertThat(measureUncountedBytes(/* capacityBytes= */ REPLY_BYTES)).isNotPositive();
   }
 
-  /** After one such reply, a peer writes the next into a buffer of this capacity. */
   @Test
-  @ExpectedToFail(
-      value = "stress-unsent-replies-exhaust-direct-memory",
-      withExceptions = AssertionError.class)
   void countsMemoryOfPartlyFilledBuffer() throws IOException {
     assertThat(measureUncountedBytes(/* capacityBytes= */ 512 << 10)).isNotPositive();
+  }
+
+  /** Otherwise, a healthy connection would reach its limit with a fraction of that content. */
+  @Test
+  void freesUnusedMemoryOfLongQueue() throws IOException {
+    var channel = new EpollSocketChannel();
+    DirectSocket socket = DirectSocket.create(channel, new UnusedListener());
+    List<ByteBuf> buffers =
+        Stream.generate(() -> Unpooled.directBuffer(256 << 10).writeZero(REPLY_BYTES))
+            .limit(100)
+            .toList();
+
+    buffers.forEach(socket::queueFrames);
+
+    assertThat(buffers).filteredOn(buffer -> buffer.refCnt() > 0).hasSizeLessThan(10);
+    assertThat(socket.getUnsentBytes()).isBetween(100L * REPLY_BYTES, 130L * REPLY_BYTES);
+    channel.fd().close();
   }
 
   private static long measureUncountedBytes(int capacityBytes) throws IOException {
