@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A subscriber has only one gateway, as the HTTP service has. That gateway is cut off, so its pages
@@ -33,9 +32,6 @@ class CutOffFeedScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "feeds-stream-stalls-at-cut-off-host",
-      withExceptions = AssertionError.class)
   void returnsNoEmptyPageAtGatewayThatIsCutOffWithReader() {
     assertThat(readPagesAfterCut(subscriber.getId(), "gateway-0", "reader-0")).isEmpty();
   }

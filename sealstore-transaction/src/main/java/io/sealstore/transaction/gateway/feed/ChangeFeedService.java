@@ -161,18 +161,25 @@ public final class ChangeFeedService {
             search.firstOffset = Math.min(search.firstOffset, reply.firstOffset());
             requestVerdicts(request, search, onReply);
           } else if (reply.range().isEmpty()) {
-            onReply.accept(
-                new ChangeReply(
-                    0,
-                    request.afterPosition(),
-                    request.afterPosition(),
-                    List.of(),
-                    new long[0],
-                    request.afterPosition() == reply.snapshot() ? reply.logTimeMillis() : 0));
+            sendEmptyPage(request, reply, onReply);
           } else {
             enqueueRead(new ChangePageRead(request, reply, batch, onReply), onReply);
           }
         });
+  }
+
+  /** A reader that is cut off together with this gateway takes the log for idle. */
+  private void sendEmptyPage(
+      ChangeRequest request, VerdictReply reply, Consumer<ClientMessage> onReply) {
+    long position = request.afterPosition();
+    long logTimeMillis = position == reply.snapshot() ? reply.logTimeMillis() : 0;
+    var page = new ChangeReply(0, position, position, List.of(), new long[0], logTimeMillis);
+    if (barrier.hasRoundWithin(Timing.LOSS_TIMEOUT_NANOS)) {
+      onReply.accept(page);
+    } else {
+      barrier.requestBarrier(
+          _ -> onReply.accept(page), () -> onReply.accept(ReadRouter.BARRIER_TIMEOUT));
+    }
   }
 
   private void enqueueRead(ChangePageRead read, Consumer<ClientMessage> onReply) {
