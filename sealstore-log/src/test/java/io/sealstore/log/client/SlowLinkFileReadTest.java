@@ -12,7 +12,6 @@ import io.sealstore.protocol.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All chunks of a file are requested at once, as a standby does. The replies share one link. */
 class SlowLinkFileReadTest {
@@ -32,9 +31,6 @@ class SlowLinkFileReadTest {
 
   /** A chunk of 1 MiB takes this long at 10 Mbit/s. */
   @Test
-  @ExpectedToFail(
-      value = "standby-slow-link-repeats-file-reads",
-      withExceptions = AssertionError.class)
   void transfersEachChunkOnceOnSlowLink() {
     assertFileIsTransferredOnce(/* transferMillis= */ 840);
   }
