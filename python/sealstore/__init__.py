@@ -3,6 +3,7 @@
 from ._client import Client
 from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
 from ._feeds import ChangePage, CommittedTransaction, NamedFeed
+from ._reads import TableScan
 from ._tracing import use_trace_id
 from ._transaction import Transaction
 from ._values import IdempotencyKey, Key, Record, Result
@@ -19,6 +20,7 @@ __all__ = [
     "Record",
     "Result",
     "SealstoreError",
+    "TableScan",
     "Transaction",
     "use_trace_id",
 ]

@@ -1,7 +1,7 @@
 """The public calls."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -9,11 +9,11 @@ from ._commits import Call, DeadlineCall, resolve_outcome
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._feeds import NamedFeed
 from ._gateways import Deadline, Gateways, create_tls_context
-from ._reads import MAX_PAGE_SIZE, ReadSender, encode_range, read_records, scan_records
+from ._reads import MAX_PAGE_SIZE, ReadSender, TableScan, encode_range, read_records, scan_records
 from ._repeats import LifetimeCall, RequestHistories
 from ._runner import run_attempts
 from ._transaction import Transaction
-from ._values import IdempotencyKey, Json, Key, Record, Result, T, decode_key, decode_record, encode_key
+from ._values import IdempotencyKey, Json, Key, Record, Result, T, decode_key, encode_key
 
 
 class Client:
@@ -65,13 +65,9 @@ class Client:
         """Returns records in the order of their sort keys. Each page of 1,000 has a snapshot of its own."""
         return scan_records(self._create_read_sender(), Key(table, partition_key, prefix), limit)
 
-    def scan_table(self, table: str) -> Iterator[Record]:
-        """Yields all records of table at one snapshot, in no order. Each page has its own timeout."""
-        request: Json | None = {"table": table}
-        while request is not None:
-            page = self._gateways.send_request("scan-table", request, Deadline(self._timeout_seconds))
-            yield from map(decode_record, page["records"])
-            request = page.get("next")
+    def scan_table(self, table: str) -> TableScan:
+        """Returns an iterator over all records of table at one snapshot, which also has the position of that."""
+        return TableScan(lambda request: self._create_read_sender()("scan-table", request), table)
 
     def scan_counters(self, table: str, partition_key: str | bytes, prefix: str | bytes = b"") -> dict[Key, int]:
         """Returns the counters that are not 0, in the order of their sort keys, in pages like scan."""

@@ -272,7 +272,9 @@ class Gateways:
                 deadline.may_have_copy = True
             is_silent = time.monotonic() - start_time >= timeout_seconds
             if is_silent:
-                deadline.silence_timeouts_by_index[index] = 2 * timeout_seconds
+                # At the only gateway, the next request takes all time that would not suffice for two more doublings.
+                is_last = len(self._gateways) == 1 and deadline.end_time - time.monotonic() < 6 * timeout_seconds
+                deadline.silence_timeouts_by_index[index] = MAX_TIMEOUT_SECONDS if is_last else 2 * timeout_seconds
             if is_gateway_failure(error):
                 self._index = (index + 1) % len(self._gateways)
                 if is_silent and len(self._gateways) > 2:

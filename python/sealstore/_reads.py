@@ -1,6 +1,6 @@
 """The read requests, for calls inside and outside of a transaction."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from ._values import Json, Key, Record, decode_record, encode_bytes, encode_key
 
@@ -51,3 +51,38 @@ def scan_records(send_read: ReadSender, prefix: Key, limit: int | None) -> list[
         records += map(decode_record, page["records"])
         request = page.get("next")
     return records
+
+
+class TableScan(Iterator[Record]):
+    """The records of a table at one snapshot, in no order. Each page has its own timeout."""
+
+    def __init__(self, fetch_page: Callable[[Json], Json], table: str) -> None:
+        self._fetch_page = fetch_page
+        self._next_request: Json | None = {"table": table}
+        self._records: Iterator[Record] = iter(())
+        self._position: int | None = None
+
+    @property
+    def position(self) -> int:
+        """The position of the snapshot. A feed that acknowledges it continues with the later changes."""
+        return self._read_page() if self._position is None else self._position
+
+    def __next__(self) -> Record:
+        while (record := next(self._records, None)) is None:
+            if self._next_request is None:
+                raise StopIteration
+            self._read_page()
+        return record
+
+    def close(self) -> None:
+        """Ends the iteration, as for a generator. A scan holds nothing in the cluster."""
+        self._next_request, self._records = None, iter(())
+
+    def _read_page(self) -> int:
+        if self._next_request is None:
+            raise ValueError("the scan was closed before its first page")
+        page = self._fetch_page(self._next_request)
+        self._records = map(decode_record, page["records"])
+        self._next_request = page.get("next")
+        self._position = int(page["position"])
+        return self._position

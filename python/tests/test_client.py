@@ -147,6 +147,17 @@ class ClientTest(ClusterCase):
         self.client.run_transaction(lambda tx: [tx.delete(key) for key in keys])
         self.assertCountEqual([record.key for record in (first_record, *records)], keys)
 
+    def test_reports_position_of_table_scan_even_without_records(self):
+        key = Key(self.partition, "seat")
+        scan = self.client.scan_table(self.partition)
+        empty_position = scan.position
+        put_position = self.client.run_transaction(lambda tx: tx.put(key, "sold")).position
+        self.assertEqual(list(scan), [])
+        scan = self.client.scan_table(self.partition)
+        self.assertEqual([record.key for record in scan], [key])
+        delete_position = self.client.run_transaction(lambda tx: tx.delete(key)).position
+        self.assertTrue(empty_position < put_position <= scan.position < delete_position)
+
     def test_passes_on_interruption_despite_outdated_read(self):
         def read_until_interruption(tx):
             if tx.get(self.seat) is None:

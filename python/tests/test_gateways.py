@@ -19,7 +19,7 @@ REPLY = b'{"counters": [{"value": "7"}]}'
 TIMEOUT_SECONDS = 120
 
 # Longer than the first two requests of a call.
-SCAN_DURATION_MILLIS = 720
+SCAN_DURATION_MILLIS = 7200
 
 
 class CounterHandler(http.server.BaseHTTPRequestHandler):
@@ -162,11 +162,13 @@ class GatewaysTest(unittest.TestCase):
 
     def assert_slow_scan_completes(self, timeout_seconds):
         server = self.start_server(reply=b'{"records": [], "position": "1"}', handler_class=SlowScanHandler)
-        with mock.patch("sealstore._gateways.REQUEST_TIMEOUT_SECONDS", 0.3):
-            self.assertEqual(self.create_client(server, timeout_seconds=timeout_seconds).scan("hold", "a"), [])
+        self.assertEqual(self.create_client(server, timeout_seconds=timeout_seconds).scan("hold", "a"), [])
 
     def test_completes_slow_scan_with_long_timeout(self):
         self.assert_slow_scan_completes(TIMEOUT_SECONDS)
+
+    def test_completes_slow_scan_that_needs_half_of_its_timeout(self):
+        self.assert_slow_scan_completes(timeout_seconds=15)
 
     def test_leaves_gateway_that_is_silent_during_deletion(self):
         reply = b'{"position": "4096", "logId": "1", "deletedCount": 7}'

@@ -210,6 +210,17 @@ class ExpiredKeyTest(PaymentCase):
         self.assertFalse(self.add_payment(client).is_duplicate)
         self.assertEqual(self.client.get_counter(self.counter), 160)
 
+    def test_commits_new_request_with_expired_key_although_lookup_fails(self):
+        def deny_lookup(forward):
+            return forward() if self.server.requests[-1][0] == "/v1/commit" else deny_request(forward)
+
+        client = self.connect_with_faults(itertools.chain([drop_reply], itertools.repeat(deny_lookup)))
+        self.key = IdempotencyKey(self.partition, lifetime=2 * SHORT_LIFETIME)
+        self.pay_with_unknown_outcome(client)
+        self.wait_for_expiry(self.key.lifetime)
+        self.assertFalse(self.add_payment(client).is_duplicate)
+        self.assertEqual(self.client.get_counter(self.counter), 160)
+
     def test_commits_no_repeat_beside_call_that_outlasts_lifetime(self):
         def repeat_after_lifetime(forward):
             forward()

@@ -34,6 +34,10 @@ export class Deadline {
     return remainingMillis;
   }
 
+  endsWithin(durationMillis: number): boolean {
+    return this.#endMillis - performance.now() < durationMillis;
+  }
+
   createTimeoutError(): NotAppliedError {
     const message = `timeoutMillis=${this.#timeoutMillis} passed; lastFailure=${this.lastFailure}`;
     return new NotAppliedError({ error: "timeout", message }, this.lastFailure);

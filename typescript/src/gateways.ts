@@ -115,7 +115,9 @@ export class Gateways {
         }
         // A timer can fire a millisecond early.
         if (performance.now() - startMillis >= silenceMillis - 1) {
-          deadline.silenceTimeoutsByIndex.set(index, 2 * silenceMillis);
+          // At the only gateway, the next request takes all time that would not suffice for two more doublings.
+          const isLast = this.#gateways.length === 1 && deadline.endsWithin(6 * silenceMillis);
+          deadline.silenceTimeoutsByIndex.set(index, isLast ? MAX_SILENCE_TIMEOUT_MILLIS : 2 * silenceMillis);
           await this.#selectResponsiveGateway(deadline);
         }
         throw error;

@@ -28,7 +28,7 @@ export async function readText(client, key) {
   return (await client.getRecords([key]))[0]?.value.toString();
 }
 
-/** Returns the URL of a server whose handler gets the path, a function that forwards the request, and the response. */
+/** Returns the URL of a server whose handler gets the path, a function that forwards the request, the response and the body. */
 export async function startProxy(context, handleRequest) {
   const server = http.createServer(async (request, response) => {
     const body = await buffer(request);
@@ -36,7 +36,7 @@ export async function startProxy(context, handleRequest) {
       const options = { method: request.method, headers: { "Content-Type": "application/json" }, agent: false };
       return (await once(http.request(GATEWAY_URL + request.url, options).end(body), "response"))[0];
     };
-    await handleRequest(request.url, forwardRequest, response);
+    await handleRequest(request.url, forwardRequest, response, body);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => {

@@ -13,3 +13,6 @@
 Their mock gateway decides by the request's `timeoutMillis`, so the machine's load cannot change the result. It has no deletes: a fix that adds a field for the age must add it to the mock too.
 
 **Ended by** log time for slow deletes: no read waits for a purge. A read of an overdue record still waits for a tick, so it can time out while each tick takes 6 s. `ReaderCatchUpScenarioTest` keeps that case as expected failures, also for the read-only calls that completed in 0.3.0. See [the decision](../../decisions/log-time-in-gateways.md).
+
+**The clients' part** stayed after that, and its test had been deleted. After a silence at their only gateway, Python and TypeScript now give the next request all remaining time, unless that suffices for two more doublings. With several gateways they still move on.
+`test_completes_slow_scan_that_needs_half_of_its_timeout` is back as an ordinary test, with the original times, and `faults.test.mjs` has the same case.
