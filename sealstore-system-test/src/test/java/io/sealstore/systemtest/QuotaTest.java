@@ -13,6 +13,7 @@ import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.tools.security.SettingsAdmin;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,6 +178,27 @@ class QuotaTest {
       secure.runCommand("access quota batch --remove").assertSuccess();
       IntStream.range(0, 50).forEach(_ -> putRecords(limited, "job", 1));
     }
+  }
+
+  @Test
+  void importsAndExportsAtRateQuota(@TempDir Path fileDirectory) throws Exception {
+    secure.issueIdentity("loader", "read-write");
+    secure.runCommand("access quota loader --rate=4").assertSuccess();
+    Path firstFile = fileDirectory.resolve("first.jsonl");
+    Path secondFile = fileDirectory.resolve("second.jsonl");
+    try (SealstoreClient client = secure.connectClient("read-write")) {
+      for (int index = 0; index < 40; index++) {
+        Key key = Key.of("map", "p" + index);
+        client.commitConditionally(Map.of(), writes -> writes.put(key, new byte[700_000]));
+      }
+    }
+
+    secure.runCommand("export map --identity=loader --to=" + firstFile).assertSuccess();
+    secure.runCommand("table drop map").assertSuccess();
+    secure.runCommand("import --identity=loader --from=" + firstFile).assertSuccess();
+
+    secure.runCommand("export map --to=" + secondFile).assertSuccess();
+    assertThat(Files.readAllLines(secondFile).size()).isEqualTo(40);
   }
 
   @Test

@@ -281,6 +281,9 @@ public sealed interface ClientMessage extends Message {
     public static final String RESTORE_DETAIL =
         "the cluster holds an incomplete restore; if no restore is running, restore again";
 
+    /** Is a part of the detail for a rate quota, which unlike that of a table ends by itself. */
+    public static final String RATE_QUOTA_DETAIL = " exceeds its quota of requestsPerSecond=";
+
     /** Explains the refusal of a position in the gap of a failover (rule 19). */
     public static final String LOST_POSITION_DETAIL =
         "the request has a position that was lost in a forced failover";

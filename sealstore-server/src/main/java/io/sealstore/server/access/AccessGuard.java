@@ -170,10 +170,7 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
         && needsGrant(message, required)
         && !rate.tryAdmit(message, environment.getEventNanoTime())) {
       String detail =
-          "identity="
-              + identity.name()
-              + " exceeds its quota of requestsPerSecond="
-              + rate.requestsPerSecond;
+          "identity=" + identity.name() + Refusal.RATE_QUOTA_DETAIL + rate.requestsPerSecond;
       return refuseExcess(sender, identity.name(), message, detail);
     }
     return checkTableQuotas(sender, identity.name(), message);
@@ -217,8 +214,11 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
   }
 
   private @Nullable Refusal checkTableQuotas(Peer sender, String name, Message message) {
-    String excess = message instanceof CommitRequest commit ? tableQuotas.findExcess(commit) : null;
-    return excess == null ? null : refuseExcess(sender, name, message, excess);
+    Refusal refusal =
+        message instanceof CommitRequest commit ? tableQuotas.checkCommit(commit) : null;
+    return refusal == null || refusal.reason() != Refusal.Reason.QUOTA_EXCEEDED
+        ? refusal
+        : refuseExcess(sender, name, message, refusal.detail());
   }
 
   private Refusal refuseExcess(Peer sender, String name, Message message, String detail) {

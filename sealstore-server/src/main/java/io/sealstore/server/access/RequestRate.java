@@ -3,6 +3,7 @@ package io.sealstore.server.access;
 import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.FeedLookupRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
@@ -32,6 +33,10 @@ final class RequestRate {
   }
 
   boolean tryAdmit(Message request, long nowNanos) {
+    // These surround a page or an acknowledgement, which is counted.
+    if (request instanceof FeedLookupRequest) {
+      return true;
+    }
     double newTokens = (double) (nowNanos - refillNanos) / NANOS_PER_SECOND * requestsPerSecond;
     tokenCount = Math.min((double) requestsPerSecond, tokenCount + newTokens);
     refillNanos = nowNanos;

@@ -13,7 +13,6 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An identity sends HTTP requests at two thirds of its rate quota. */
 class FeedPageRateTest {
@@ -32,9 +31,6 @@ class FeedPageRateTest {
 
   /** These are the messages of one request to {@code /v1/read-feed}. */
   @Test
-  @ExpectedToFail(
-      value = "public-rate-quota-starves-feed-pages",
-      withExceptions = AssertionError.class)
   void admitsPagesOfNamedFeedBelowRate() {
     var lookup = new FeedLookupRequest(1, Priority.NORMAL, "billing");
     var changes = new ChangeRequest(2, Priority.NORMAL, 0, 1, List.of("payment"), "");

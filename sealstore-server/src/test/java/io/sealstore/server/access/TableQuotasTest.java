@@ -1,5 +1,6 @@
 package io.sealstore.server.access;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -8,6 +9,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage.TableSizesReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
@@ -23,7 +25,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway has just started. The test acts as the reader of a table that exceeds its quota. */
 class TableQuotasTest {
@@ -39,8 +40,9 @@ class TableQuotasTest {
               new Topology.Node("reader", List.of(Role.READER), "b", 0)));
 
   private final Peer reader = new SilentPeer();
+  private final StoppedScheduler scheduler = new StoppedScheduler();
   private final Environment environment =
-      new Environment("gateway", new StoppedScheduler(), _ -> reader, new SplittableRandom(1));
+      new Environment("gateway", scheduler, _ -> reader, new SplittableRandom(1));
   private final TableQuotas quotas = new TableQuotas(NodeContext.create(environment, TOPOLOGY));
 
   @BeforeEach
@@ -50,19 +52,55 @@ class TableQuotasTest {
 
   @Test
   void refusesPutAfterReaderHasReportedSize() {
-    var size = new TableSize("click", /* recordCount= */ 1, 2 * QUOTA_BYTES);
-    environment.deliverMessage(reader, new TableSizesReply(0, 0, 1, 0, List.of(size)));
+    reportSize(2 * QUOTA_BYTES);
 
-    assertThat(quotas.findExcess(createPut())).contains("table=click");
+    assertThat(quotas.checkCommit(createPut()))
+        .extracting(Refusal::detail)
+        .asString()
+        .contains("table=click");
+    assertRefusal(Refusal.Reason.QUOTA_EXCEEDED);
   }
 
   /** A reader that loads its shard serves commits, but reports no sizes. */
   @Test
-  @ExpectedToFail(
-      value = "public-quota-ignored-while-readers-load",
-      withExceptions = AssertionError.class)
   void refusesPutWhileSizeIsUnknown() {
-    assertThat(quotas.findExcess(createPut())).isNotNull();
+    assertRefusal(Refusal.Reason.UNAVAILABLE);
+
+    reportSize(0);
+
+    assertThat(quotas.checkCommit(createPut())).isNull();
+  }
+
+  @Test
+  void admitsOnlyRemainingBytesWhileReaderReportsNothing() {
+    long putBytes = createPut().transaction().getSizeBytes();
+    reportSize(QUOTA_BYTES - 10 * putBytes);
+    scheduler.nowNanos = SECONDS.toNanos(5);
+
+    for (int count = 0; count < 10; count++) {
+      assertThat(quotas.checkCommit(createPut())).isNull();
+    }
+    assertRefusal(Refusal.Reason.UNAVAILABLE);
+
+    reportSize(QUOTA_BYTES - 1);
+    assertThat(quotas.checkCommit(createPut())).isNull();
+  }
+
+  @Test
+  void admitsPutIntoTableWithoutQuotaWhileSizesAreUnknown() {
+    quotas.setSettings(ClusterSettings.EMPTY.withQuota("other", QUOTA_BYTES));
+
+    assertThat(quotas.checkCommit(createPut())).isNull();
+  }
+
+  private void reportSize(long sizeBytes) {
+    var size = new TableSize("click", /* recordCount= */ 1, sizeBytes);
+    environment.deliverMessage(
+        reader, new TableSizesReply(0, 0, 1, scheduler.nowNanos, List.of(size)));
+  }
+
+  private void assertRefusal(Refusal.Reason reason) {
+    assertThat(quotas.checkCommit(createPut())).extracting(Refusal::reason).isEqualTo(reason);
   }
 
   private static CommitRequest createPut() {
@@ -87,9 +125,11 @@ class TableQuotasTest {
   }
 
   private static final class StoppedScheduler implements Scheduler {
+    long nowNanos;
+
     @Override
     public long getNanoTime() {
-      return 0;
+      return nowNanos;
     }
 
     @Override

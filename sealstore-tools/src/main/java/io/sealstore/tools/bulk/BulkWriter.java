@@ -13,6 +13,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.replay.RestoreFence;
 import java.math.BigInteger;
@@ -42,6 +43,10 @@ public final class BulkWriter implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int RECORD_OVERHEAD_BYTES = 64;
   private static final int MAX_ATTEMPT_COUNT = 20;
+
+  /** All queues share a rate quota, which can be one request per second. */
+  private static final int MAX_ATTEMPT_COUNT_AT_RATE_QUOTA = 100;
+
   private static final Duration BACKOFF = Duration.ofMillis(100);
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1)).withReadMode(ReadMode.BARRIER);
@@ -163,12 +168,20 @@ public final class BulkWriter implements AutoCloseable {
               null,
               "another restore has replaced this one, or has finished first");
         }
-        if (attempt == MAX_ATTEMPT_COUNT || failure.getReason() != Reason.OVERLOADED) {
+        if (attempt >= getMaxAttemptCount(failure)) {
           throw e;
         }
-        LockSupport.parkNanos(attempt * BACKOFF.toNanos());
+        LockSupport.parkNanos(Math.min(attempt, MAX_ATTEMPT_COUNT) * BACKOFF.toNanos());
       }
     }
+  }
+
+  private static int getMaxAttemptCount(NotAppliedException failure) {
+    if (failure.getReason() == Reason.QUOTA_EXCEEDED
+        && String.valueOf(failure.getMessage()).contains(Refusal.RATE_QUOTA_DETAIL)) {
+      return MAX_ATTEMPT_COUNT_AT_RATE_QUOTA;
+    }
+    return failure.getReason() == Reason.OVERLOADED ? MAX_ATTEMPT_COUNT : 1;
   }
 
   private Position commitRecords(

@@ -25,7 +25,7 @@ final class RefusalPolicy {
           case POSITION_TRIMMED -> Reason.POSITION_TRIMMED;
           case DISK_FULL -> Reason.DISK_FULL;
           case MEMORY_FULL -> Reason.MEMORY_FULL;
-          case QUOTA_EXCEEDED -> Reason.QUOTA_EXCEEDED;
+          case QUOTA_EXCEEDED -> request.waitsForRateQuota() ? null : Reason.QUOTA_EXCEEDED;
           case PERMISSION_DENIED -> Reason.PERMISSION_DENIED;
           case INVALID_REQUEST ->
               request.waitsForRestore() && refusal.detail().equals(Refusal.RESTORE_DETAIL)

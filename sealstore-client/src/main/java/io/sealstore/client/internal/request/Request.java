@@ -115,6 +115,11 @@ public abstract class Request {
     return false;
   }
 
+  /** Returns whether a rate quota delays this read, instead of wasting the pages before it. */
+  protected boolean waitsForRateQuota() {
+    return false;
+  }
+
   /** Returns whether a restore delays this request like an outage, instead of failing it. */
   protected boolean waitsForRestore() {
     return false;

@@ -66,6 +66,11 @@ final class TablePageRead extends SingleRequest<Result<TablePage>> {
             Snapshot.ofHistory(session.environment.getLogId(), new Position(reply.snapshot()))));
   }
 
+  @Override
+  protected boolean waitsForRateQuota() {
+    return cursor.shardCount() != 0;
+  }
+
   private Optional<TableCursor> findNextCursor(TableScanReply reply) {
     int shard = cursor.shard() + (reply.resumeToken().length == 0 ? 1 : 0);
     int shardCount = cursor.shardCount() == 0 ? reply.shardCount() : cursor.shardCount();

@@ -189,6 +189,11 @@ final class TableScan {
       return true;
     }
 
+    @Override
+    protected boolean waitsForRateQuota() {
+      return snapshot != NO_POSITION;
+    }
+
     /** The scan fails in turn, so that the handler is not running when its result completes. */
     @Override
     protected void handleFailure(Reason reason, String detail) {
