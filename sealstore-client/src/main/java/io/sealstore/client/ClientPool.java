@@ -33,14 +33,16 @@ public final class ClientPool implements AutoCloseable {
     if (config.getSite() != null) {
       updater.accept(config.cluster());
     }
-    if (config.hasClusterFile()) {
-      watchers.add(new ClusterFileWatcher(config, updater));
-    }
     ClientConfig standby = config.findStandby();
+    if (config.hasClusterFile()) {
+      watchers.add(new ClusterFileWatcher(config, /* isPair= */ standby != null, updater));
+    }
     if (standby != null && standby.hasClusterFile()) {
       watchers.add(
           new ClusterFileWatcher(
-              standby, cluster -> threads.forEach(thread -> thread.updateStandby(cluster))));
+              standby,
+              /* isPair= */ true,
+              cluster -> threads.forEach(thread -> thread.updateStandby(cluster))));
     }
   }
 

@@ -63,6 +63,7 @@ final class ClientThread implements ClientHost {
 
   void updateCluster(ClusterConfig cluster, @Nullable String site) {
     host.execute(() -> {
+      host.addClusterId(cluster.clusterId());
       host.updateAddresses(cluster.toSocketAddresses());
       firstGatewayIds = cluster.toTopology().getNodeIds(Role.GATEWAY);
       updateGatewayIds();
@@ -74,6 +75,7 @@ final class ClientThread implements ClientHost {
 
   void updateStandby(ClusterConfig cluster) {
     host.execute(() -> {
+      host.addClusterId(cluster.clusterId());
       host.updateAddresses(ClientConfig.addStandbyPrefix(cluster.toSocketAddresses()));
       secondGatewayIds =
           ClientConfig.addStandbyPrefix(cluster.toTopology().getNodeIds(Role.GATEWAY));

@@ -22,12 +22,16 @@ final class ClusterFileWatcher implements AutoCloseable {
   private final ClientConfig config;
   private final Consumer<ClusterConfig> listener;
 
+  /** A cluster of a pair can be rebuilt with a new id. */
+  private final boolean isPair;
+
   /** The modification time of the contents that the client uses. */
   private long modifiedMillis;
 
   private long lastWarnedMillis = -1;
 
-  ClusterFileWatcher(ClientConfig config, Consumer<ClusterConfig> listener) {
+  ClusterFileWatcher(ClientConfig config, boolean isPair, Consumer<ClusterConfig> listener) {
+    this.isPair = isPair;
     this.config = config;
     this.listener = listener;
     this.modifiedMillis = config.getModifiedMillis();
@@ -49,7 +53,7 @@ final class ClusterFileWatcher implements AutoCloseable {
     try {
       ClientConfig newConfig = config.reloadCluster();
       ClusterConfig cluster = newConfig.cluster();
-      if (!cluster.clusterId().equals(config.cluster().clusterId())
+      if ((!isPair && !cluster.clusterId().equals(config.cluster().clusterId()))
           || cluster.usesTls() != config.cluster().usesTls()) {
         throw new IllegalArgumentException("cluster_id and the use of TLS cannot change");
       }

@@ -38,7 +38,7 @@ class ClusterFileWatcherTest {
     ClientConfig config = ClientConfig.load(writeFile("old", 1000));
     writeFile("new", 2000);
 
-    try (var unused = new ClusterFileWatcher(config, update::complete)) {
+    try (var unused = new ClusterFileWatcher(config, /* isPair= */ false, update::complete)) {
       assertThat(update.get(1, MINUTES).nodes().get(0).id()).isEqualTo("new");
     }
   }
@@ -49,6 +49,7 @@ class ClusterFileWatcherTest {
     try (var unused =
         new ClusterFileWatcher(
             ClientConfig.load(writeFile("old", 1000)),
+            /* isPair= */ false,
             cluster -> {
               if (!hasFailed.getAndSet(true)) {
                 throw new UncheckedIOException(new IOException("too many open files"));
@@ -60,6 +61,17 @@ class ClusterFileWatcherTest {
       writeFile("new", 2000);
 
       assertThat(update).succeedsWithin(1, MINUTES);
+    }
+  }
+
+  @Test
+  void reportsNewClusterIdWithinPair() throws Exception {
+    Path file = writeFile("node", 1000);
+    ClientConfig config = ClientConfig.load(file);
+    Files.writeString(file, Files.readString(file).replace("test", "rebuilt"));
+
+    try (var unused = new ClusterFileWatcher(config, /* isPair= */ true, update::complete)) {
+      assertThat(update.get(1, MINUTES).clusterId()).isEqualTo("rebuilt");
     }
   }
 

@@ -129,7 +129,7 @@ final class Handshake extends ByteToMessageDecoder {
     }
     String remoteClusterId = input.readString(clusterIdBytes, UTF_8);
     String remoteNodeId = input.readString(nodeIdBytes, UTF_8);
-    peer.host.acceptPreamble(remoteClusterId, remoteNodeId);
+    peer.setClusterKnown(peer.host.acceptPreamble(remoteClusterId, remoteNodeId));
     peer.acceptIdentity(remoteNodeId);
     peer.setClientConnection(
         remoteNodeId.equals(NetworkHost.CLIENT_NODE_ID)

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
@@ -279,6 +280,13 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     addressesByNodeId.putAll(addresses);
   }
 
+  /** Accepts the new id of a rebuilt cluster, unless this client has a log to compare instead. */
+  public void addClusterId(String clusterId) {
+    if (environment.getLogId() == LogIds.NONE && !clusterIds.contains(clusterId)) {
+      clusterIds.add(clusterId);
+    }
+  }
+
   /**
    * Returns why the last connection to {@code nodeId} ended, or null if a handshake has succeeded
    * since. A {@link HandshakeException} indicates a wrong configuration.
@@ -337,20 +345,31 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return cluster.knowsIds();
   }
 
-  void acceptPreamble(String remoteClusterId, String remoteNodeId) throws HandshakeException {
+  /**
+   * Returns whether {@code remoteClusterId} is known. The client of a pair also accepts any other,
+   * because either cluster can be rebuilt. That cluster refuses the requests of another log.
+   */
+  boolean acceptPreamble(String remoteClusterId, String remoteNodeId) throws HandshakeException {
     boolean isClient = remoteNodeId.equals(CLIENT_NODE_ID);
     if (isClient && !acceptsClients) {
       throw new HandshakeException("a client has connected, but this node is not a gateway");
     }
     if (clusterIds.contains(remoteClusterId)) {
-      return;
+      return true;
     }
     int unknownIndex = clusterIds.indexOf(ClusterAddresses.UNKNOWN_CLUSTER_ID);
     if (unknownIndex >= 0) {
       clusterIds.set(unknownIndex, remoteClusterId);
+    } else if (cluster.secondClusterId() != null && environment.getLogId() != LogIds.NONE) {
+      return false;
+    } else if (cluster.secondClusterId() != null
+        && cluster.listClusterIds().contains(ClusterAddresses.UNKNOWN_CLUSTER_ID)) {
+      // A client that has never been served is like a new one with the same addresses.
+      clusterIds.add(remoteClusterId);
     } else if (!isClient || !remoteClusterId.equals(ClusterAddresses.UNKNOWN_CLUSTER_ID)) {
       Handshake.checkField("clusterId", remoteClusterId, String.join(" or ", clusterIds));
     }
+    return true;
   }
 
   /** Precedes each timer, task and input of a socket. */

@@ -18,6 +18,7 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.LayoutMessage.Delegation;
 import io.sealstore.protocol.message.LayoutMessage.LogAnnouncement;
+import io.sealstore.protocol.message.LayoutMessage.LogReport;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.security.Access;
@@ -61,6 +62,7 @@ abstract class SocketPeer implements Peer {
 
   private long pacerWindowEndNanos;
   private boolean isClientConnection;
+  private boolean isClusterKnown;
   private @Nullable FrameReader frameReader;
 
   /** Replaces the channel's pipeline after the handshakes, where the platform allows that. */
@@ -191,6 +193,10 @@ abstract class SocketPeer implements Peer {
     this.isClientConnection = isClientConnection;
   }
 
+  final void setClusterKnown(boolean isKnown) {
+    isClusterKnown = isKnown;
+  }
+
   final boolean isClientConnection() {
     return isClientConnection;
   }
@@ -249,6 +255,11 @@ abstract class SocketPeer implements Peer {
   final void receiveMessage(Message message) {
     if (message instanceof LogAnnouncement announcement) {
       remoteLogId = announcement.logId();
+    } else if (!isClusterKnown && message instanceof LogReport report && !report.isSuccessor()) {
+      var cause =
+          new HandshakeException("the other end has an unknown clusterId and an unrelated log");
+      host.recordProtocolError(this, cause);
+      closeConnection(cause);
     } else if (message instanceof Delegation delegation && access == Access.NODE) {
       access = Access.parseAccess(delegation.access());
       identity = new Identity(delegation.identityName(), access);
@@ -294,11 +305,11 @@ abstract class SocketPeer implements Peer {
       isMonitored = true;
       host.acknowledgementMonitor.addConnection(this, epollChannel);
     }
-    int sizeBytes = frames == null ? 0 : frames.writerIndex();
+    int sizeBytes = frames == null ? 0 : Sockets.getAllocatedBytes(frames);
     if (socket != null) {
       socket.flushFrames(frames);
     } else if (frames != null) {
-      var unused = channel.writeAndFlush(frames, channel.voidPromise());
+      var unused = channel.writeAndFlush(Sockets.compactBuffer(frames), channel.voidPromise());
     } else {
       channel.flush();
     }
@@ -423,12 +434,14 @@ abstract class SocketPeer implements Peer {
     if (frames == null) {
       return;
     }
-    int sizeBytes = frames.writerIndex();
+    int sizeBytes = Sockets.getAllocatedBytes(frames);
     mayHaveUnsentBytes = true;
     if (socket != null) {
       socket.queueFrames(frames);
     } else {
-      var unused = requireNonNull(channel).write(frames, channel.voidPromise());
+      // A pipeline counts only the content of its buffers.
+      var unused =
+          requireNonNull(channel).write(Sockets.compactBuffer(frames), channel.voidPromise());
     }
     recordBufferGrowth(sizeBytes);
   }
@@ -447,7 +460,8 @@ abstract class SocketPeer implements Peer {
     // Small and large writes alternate, as barriers and entries do, and growing a buffer copies it.
     nextBufferBytes =
         Math.max(
-            MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES), nextBufferBytes / 4 * 3);
+            2 * Math.min(MIN_BUFFER_BYTES / 2 + sizeBytes, FULL_BUFFER_BYTES),
+            nextBufferBytes / 4 * 3);
     host.counters.sentBytes.add(sizeBytes);
     host.counters.socketWrites.increment();
     return frames;

@@ -72,7 +72,11 @@ final class HostFixture implements AutoCloseable {
   }
 
   RecordingHost createHost(String nodeId, String clusterId, InetSocketAddress serverAddress) {
-    var cluster = new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress), null);
+    return createHost(
+        nodeId, new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress), null));
+  }
+
+  RecordingHost createHost(String nodeId, ClusterAddresses cluster) {
     return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
   }
 
@@ -95,7 +99,11 @@ final class HostFixture implements AutoCloseable {
 
   /** Returns a host, not yet listening, that sends each {@link Write} back. */
   RecordingHost createEchoServer() {
-    RecordingHost server = createHost(SERVER_ID, CLUSTER_ID, ANY_PORT);
+    return createEchoServer(CLUSTER_ID);
+  }
+
+  RecordingHost createEchoServer(String clusterId) {
+    RecordingHost server = createHost(SERVER_ID, clusterId, ANY_PORT);
     server.host.getEnvironment().addMessageHandler(Write.class, Peer::send);
     return server;
   }

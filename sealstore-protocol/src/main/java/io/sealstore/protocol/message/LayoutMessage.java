@@ -116,10 +116,12 @@ public sealed interface LayoutMessage extends Message {
   /**
    * Shows the sender's log id to a node whose {@link Heartbeat} had another or none. A gateway that
    * works also sends it to a client of another log. {@code isNamed} is whether its layout names its
-   * incarnation, so that its log has run since it started.
+   * incarnation, so that its log has run since it started. {@code isSuccessor} is whether a
+   * failover has derived its history from that of the client.
    */
   @WireId(129)
-  record LogReport(boolean isNamed) implements LayoutMessage {}
+  record LogReport(boolean isNamed, @Since(value = 6, isIgnorable = true) boolean isSuccessor)
+      implements LayoutMessage {}
 
   /**
    * From every node to the layout servers, which answer an old {@code epoch} with {@link

@@ -108,7 +108,7 @@ public final class LogGuard {
 
   private void handleMismatch(Peer sender, long senderLogId, Message message) {
     if (message instanceof Heartbeat && environment.getLogId() != LogIds.NONE) {
-      sender.send(new LogReport(isNamed()));
+      sender.send(new LogReport(isNamed(), /* isSuccessor= */ false));
     }
     if (senderLogId == LogIds.NONE
         || message instanceof StatusRequest
@@ -116,7 +116,7 @@ public final class LogGuard {
         || message instanceof Ping) {
       environment.deliverMessage(sender, message);
     } else if (message instanceof ClientMessage request) {
-      refuseRequest(sender, request);
+      refuseRequest(sender, senderLogId, request);
     } else if (environment.getLogId() == LogIds.NONE) {
       handleWithoutLog(sender, senderLogId, message);
     } else if (message instanceof LogReport report) {
@@ -176,7 +176,7 @@ public final class LogGuard {
    * The client changes to the log of a gateway that works, and leaves one that does not. Only a
    * barrier proves that, because a gateway that has just resumed is not stalled yet.
    */
-  private void refuseRequest(Peer sender, ClientMessage request) {
+  private void refuseRequest(Peer sender, long senderLogId, ClientMessage request) {
     if (gatewayBarrier == null || request instanceof Refusal || request instanceof Pong) {
       return;
     }
@@ -192,11 +192,16 @@ public final class LogGuard {
               if (!context.health().isSuperseded
                   && context.health().hasRoleLease.getAsBoolean()
                   && cluster.getLayout().getReplication().hasCurrentHistory()) {
-                sender.send(new LogReport(isNamed()));
+                sender.send(new LogReport(isNamed(), isSuccessorOf(senderLogId)));
               }
               sendRefusal(sender, requestId);
             },
             () -> sendRefusal(sender, requestId));
+  }
+
+  private boolean isSuccessorOf(long historyId) {
+    return cluster.getLayout().getReplication().history().lostRanges().stream()
+        .anyMatch(range -> range.historyId() == historyId);
   }
 
   private void sendRefusal(Peer client, long requestId) {
