@@ -218,6 +218,12 @@ class ExpiredKeyTest(PaymentCase):
         self.key = IdempotencyKey(self.partition, lifetime=2 * SHORT_LIFETIME)
         self.pay_with_unknown_outcome(client)
         self.wait_for_expiry(self.key.lifetime)
+        # The key names the first request until that has an answer, which a failed lookup must not invent.
+        self.pay_with_unknown_outcome(client)
+        self.server.faults = iter(())
+        self.assert_single_payment(self.add_payment(client))
+        self.wait_for_expiry(self.key.lifetime)
+        self.server.faults = itertools.repeat(deny_lookup)
         self.assertFalse(self.add_payment(client).is_duplicate)
         self.assertEqual(self.client.get_counter(self.counter), 160)
 

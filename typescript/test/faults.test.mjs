@@ -216,7 +216,8 @@ test("ends a queued call at its own timeout", async (context) => {
 
 test("completes a slow read that needs half of its timeout at the only gateway", async (context) => {
   const url = await startProxy(context, (path, forwardRequest, response, body) => {
-    if (path === "/ready" || JSON.parse(body).options.timeoutMillis >= 7200) return relayReply(forwardRequest, response);
+    if (path === "/ready" || JSON.parse(body).options.timeoutMillis >= 7200)
+      return relayReply(forwardRequest, response);
   });
 
   const records = await connectClient(context, url, 15_000).getRecords([createPartition().createKey("seat")]);
