@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.AdminMessage.TableSizesReply;
 import io.sealstore.protocol.message.AdminMessage.TableSizesRequest;
 import io.sealstore.protocol.message.FileMessage.ReadFile;
+import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -77,6 +78,25 @@ class ColdWriteScenarioTest {
         assertThat(reader.getMetric("reader_used_bytes"))
             .isLessThan(reader.getMetric("reader_memory_limit_bytes") * 5 / 4);
       }
+    }
+  }
+
+  /** No checkpoint would end the full disks, but the deletes stay deferred until one. */
+  @Test
+  void readsPartitionsAfterDeletesOnFullDisks() {
+    commitWrites(writes ->
+        IntStream.range(0, PARTITION_COUNT)
+            .forEach(partition -> writes.put(createKey(partition, "small"), new byte[1])));
+    cluster.runFor(Duration.ofSeconds(10));
+    reportFullDisksRepeatedly();
+    cluster.runFor(Duration.ofSeconds(1));
+    commitWrites(writes ->
+        IntStream.range(0, PARTITION_COUNT)
+            .forEach(partition -> writes.delete(createKey(partition, "small"))));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    for (int partition = 0; partition < PARTITION_COUNT; partition += 10) {
+      assertThat(readValue(createKey(partition, "large"))).isPresent();
     }
   }
 
@@ -282,6 +302,19 @@ class ColdWriteScenarioTest {
     cluster
         .getSimulation()
         .schedule(COMMIT_INTERVAL.toNanos(), () -> commitRepeatedly(partitionCount));
+  }
+
+  private void reportFullDisksRepeatedly() {
+    var pressure =
+        new DiskPressure(
+            List.of(cluster.getNodes(Role.STORAGE).getFirst().getId()),
+            /* acceptsDeletes= */ true,
+            /* needsCheckpoint= */ false,
+            /* acceptsOutcomes= */ true);
+    readers.forEach(node -> cluster.getOperator().sendRequest(node.getId(), _ -> pressure));
+    cluster
+        .getSimulation()
+        .schedule(Duration.ofMillis(50).toNanos(), this::reportFullDisksRepeatedly);
   }
 
   private static Key createKey(int partition, String sortKey) {

@@ -278,8 +278,9 @@ final class CheckpointScheduler {
             && (diskPressure.isFull()
                 ? context.health().isReaderServing
                 : tailer.getLag() <= MAX_LAG);
-    // If no checkpoint would end a full disk, its remaining space is left to deletes.
-    return isCurrent && (isUrgent() || !diskPressure.isFull());
+    // If no checkpoint would end a full disk, one starts only for the memory of deletes.
+    boolean isNeeded = !catalog.isComplete() || currentEvictor.get().hasStalledWrites();
+    return isCurrent && (isUrgent() || !diskPressure.isFull() || isNeeded);
   }
 
   private boolean isUrgent() {
@@ -427,8 +428,8 @@ final class CheckpointScheduler {
 
   /** Only a complete checkpoint frees an abandoned upload, so full disks risk one at a time. */
   private boolean canAddWriter() {
-    if (diskPressure.isFull() || !currentEvictor.get().hasRoomForSlices()) {
-      return writers.isEmpty();
+    if (diskPressure.isFull() || currentEvictor.get().hasStalledWrites()) {
+      return writers.isEmpty(); // Each slice of stalled writes adds to the memory.
     }
     return writers.stream().noneMatch(writer -> writer.getPhase() == Phase.COPYING)
         && (writers.size() < MAX_WRITER_COUNT

@@ -209,8 +209,7 @@ final class Evictor {
     boolean lacksMemory =
         usedBytes > settings.limitBytes()
             || (dueLoads == DueLoads.LACK_MEMORY && getFreeDueBytes() > getFreeBytes());
-    return (lacksMemory && !isStuck && kept.getDirtyBytes() > 0)
-        || (!hasRoomForWrites() && partitions.getDeferredBytes() > 0);
+    return (lacksMemory && !isStuck && kept.getDirtyBytes() > 0) || hasStalledWrites();
   }
 
   /** Returns the share of the puts into this shard that gateways should refuse, from 0 to 100. */
@@ -221,9 +220,9 @@ final class Evictor {
         : 0;
   }
 
-  /** Returns false while the partitions that one slice has loaded must leave before the next. */
-  boolean hasRoomForSlices() {
-    return hasRoomForWrites() || partitions.getDeferredBytes() == 0;
+  /** Returns whether deferred writes, and the reads of their partitions, wait for a checkpoint. */
+  boolean hasStalledWrites() {
+    return !hasRoomForWrites() && partitions.getDeferredBytes() > 0;
   }
 
   long getMaxSliceBytes() {
