@@ -45,6 +45,9 @@ public interface SnapshotClient {
   /** Unordered records of a table. A page before the last can be empty. */
   record TablePage(List<VersionedRecord> records, Optional<TableCursor> next) {}
 
+  /** Like a {@link TablePage}, of counters. */
+  record CounterTablePage(List<CounterValue> counters, Optional<TableCursor> next) {}
+
   /** Returns the instance that uses {@code client}. */
   static SnapshotClient of(AsyncSealstoreClient client) {
     return new SessionSnapshotClient(client);
@@ -59,6 +62,10 @@ public interface SnapshotClient {
   /** Reads one page of {@code table} at {@code snapshot}, or if that is null at a new one. */
   CompletableFuture<Result<TablePage>> readTablePage(
       TransactionOptions options, @Nullable Snapshot snapshot, String table, TableCursor cursor);
+
+  /** Reads one page of the counters of {@code table} at a new snapshot. */
+  CompletableFuture<CounterTablePage> readCounterPage(
+      TransactionOptions options, String table, TableCursor cursor);
 
   /**
    * As {@link AsyncSealstoreClient#createTransactionId}, without a round trip. {@code snapshot}

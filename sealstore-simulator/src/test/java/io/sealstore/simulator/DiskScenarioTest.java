@@ -129,11 +129,30 @@ class DiskScenarioTest extends LoadedScenario {
   void namesEntryWhoseDisksAreLostOneEpochAfterAnother() {
     workload.stopOperations();
     // The one disk that returns must hold the whole log, so no entry may be in flight or due.
-    long watermark;
-    do {
-      watermark = cluster.getSequencer().getHealth().sequencer().watermark();
-      cluster.runFor(Duration.ofSeconds(10));
-    } while (watermark != cluster.getSequencer().getHealth().sequencer().watermark());
+    cluster.pollUntil(
+        "the log is idle",
+        () -> {
+          long watermark = cluster.getSequencer().getHealth().sequencer().watermark();
+          cluster.runFor(Duration.ofSeconds(10));
+          return watermark == cluster.getSequencer().getHealth().sequencer().watermark();
+        });
+
+    replica.replaceDirectory(requireNonNull(loseDisksAndAssertProblem().get(replica)));
+    replica.start();
+  }
+
+  /** The returning disk lacks the purges, which the two others have stored. */
+  @Test
+  void namesEntryWhoseDisksAreLostWhilePurgesAreDue() {
+    workload.stopOperations();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    replica.replaceDirectory(requireNonNull(loseDisksAndAssertProblem().get(replica)));
+    replica.start();
+  }
+
+  /** Returns the original disks. */
+  private Map<SimulatedNode, SimulatedDirectory> loseDisksAndAssertProblem() {
     MessageRule heldRepairs =
         holdMessages(StoredEntries.class, sent -> sent.receiverId().startsWith("storage-"));
     Map<SimulatedNode, SimulatedDirectory> directories = new LinkedHashMap<>();
@@ -152,8 +171,7 @@ class DiskScenarioTest extends LoadedScenario {
     ClusterStatus.Problem problem = cluster.fetchStatus().orElseThrow().problems().getFirst();
     assertThat(problem.cause()).startsWith("No member of stripe 0 holds the released offset=");
     assertThat(problem.remedy()).contains("original disks");
-    replica.replaceDirectory(requireNonNull(directories.get(replica)));
-    replica.start();
+    return directories;
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -422,12 +424,21 @@ class FormerDiskUpgradeScenarioTest extends UpgradeScenario {
   private void assertSpareKeepsFormerLog() {
     SimulatedNode spare = cluster.getNode("storage-3");
     long failureCount = simulation.getPathCounts().get("node_failed_incarnations");
+    Set<String> messageNames = new TreeSet<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.senderId().equals(spare.getId())) {
+            messageNames.add(sent.message().getClass().getSimpleName());
+          }
+        });
     for (int step = 0; step < 500; step++) {
       cluster.runFor(Duration.ofMillis(10));
       assertThat(cluster.getLayout().stripes()).noneMatch(stripe -> stripe.hasNode(spare.getId()));
     }
     assertThat(simulation.getPathCounts().get("node_failed_incarnations"))
         .isGreaterThan(failureCount);
+    assertThat(messageNames).as("the spare only asks, and answers nothing").isSubsetOf("Heartbeat");
     cluster.getNodes().forEach(SimulatedNode::kill);
     assertThatThrownBy(cluster::adoptDirectories).hasMessageContaining("node=storage-3 has logId=");
     cluster.getNodes().forEach(SimulatedNode::start);

@@ -6,6 +6,7 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -50,6 +51,22 @@ class GatewayWithoutTimeScenarioTest {
     ticks.releaseMessages();
 
     assertThat(cluster.waitForResult(read).value().getFirst()).isEmpty();
+  }
+
+  @Test
+  void returnsNoOverdueHoldWhileClockReadingsAreWithheld() {
+    MessageRule ticks = expireHoldDuringPause();
+    MessageRule readings = cluster.holdMessages(Confirm.class);
+
+    var read = client.runReadOnly(view -> view.get(HOLD));
+    cluster.runFor(Duration.ofMillis(500));
+    ticks.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(read).isNotDone();
+    assertThat(readings.getHeldMessages()).isNotEmpty();
+    readings.releaseMessages();
+    assertThat(cluster.waitForResult(read).value()).isEmpty();
   }
 
   /** Returns the rule that holds the ticks, so that a snapshot can precede them. */

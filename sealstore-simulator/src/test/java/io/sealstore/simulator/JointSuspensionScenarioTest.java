@@ -136,9 +136,11 @@ class JointSuspensionScenarioTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     commitHold(/* silence= */ Duration.ZERO);
-    // The barrier of the read would otherwise end after the expiry time.
+    long startNanos = cluster.getSimulation().getNanoTime();
+    assertThat(hasHold()).as("while the replies are late").isTrue();
+    // The barrier of the last read would otherwise end after the expiry time.
     replies.releaseMessages();
-    assertHoldIsKept(/* silence= */ Duration.ZERO);
+    assertHoldIsKept(Duration.ofNanos(cluster.getSimulation().getNanoTime() - startNanos));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.simulator.fault.LastingFaults;
@@ -74,6 +75,32 @@ class RegressionScenarioTest {
 
       assertThat(heldTrims.getHeldMessages())
           .allMatch(sent -> cluster.getNode(sent.receiverId()).hasRole(Role.STORAGE));
+    }
+  }
+
+  /** All shards share the tables, whose manifest the reader cannot fetch without a layout. */
+  @Test
+  void sendsNoTrimOfOtherShardsCheckpointBeforeReaderKnowsLayout() {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0))) {
+      SimulatedNode reader = cluster.getNode("reader-0");
+      reader.kill();
+      cluster.getNode("reader-2").kill();
+      cluster.getOperator().sendRequest("reader-1", CheckpointRequest::new);
+      cluster.runFor(Duration.ofSeconds(5));
+      SimulatedNetwork network = cluster.getNetwork();
+      MessageRule heldLayouts =
+          network.holdMessages(sent ->
+              sent.message() instanceof NewLayout && sent.receiverId().equals(reader.getId()));
+      MessageRule heldTrims =
+          network.holdMessages(
+              sent -> sent.message() instanceof Trim && sent.senderId().equals(reader.getId()));
+
+      reader.start();
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertThat(heldTrims.getHeldMessages()).isEmpty();
+      heldLayouts.releaseMessages();
+      cluster.waitUntil(() -> !heldTrims.getHeldMessages().isEmpty(), RECOVERY_TIMEOUT);
     }
   }
 

@@ -93,7 +93,7 @@ class StagingScenarioTest extends LoadedScenario {
     }
 
     assertThat(holeCount).isPositive();
-    assertThat(cluster.getSequencer().getCounter("sequencer_holes")).isLessThan(holeCount + 20);
+    assertThat(cluster.getSequencer().getCounter("sequencer_holes")).isLessThan(holeCount + 10);
     assertThat(holeCounts).hasSizeLessThanOrEqualTo(3);
     assertThat(cluster.getSequencer().getCounter("sequencer_merged_entries"))
         .isGreaterThan(mergedCount + 10);

@@ -11,6 +11,10 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
 import io.sealstore.tools.backup.BackupReplay;
 import io.sealstore.tools.backup.BackupSeries;
 import io.sealstore.tools.backup.Restore;
@@ -26,6 +30,8 @@ import io.sealstore.transport.security.IdentityRule;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -171,6 +177,38 @@ class AwaitedRestoreTest {
       writer.addRecord(record);
 
       assertThatThrownBy(writer::finishWrites).hasMessageContaining("lose the earlier batches");
+    }
+  }
+
+  @Test
+  void dropFailsIfClusterIsCreatedAnewAfterItsStart() throws Exception {
+    source.runSubcommand("put", "seat", "1", "--value=sold").assertSuccess();
+    // The drop waits for this node's confirmation before it deletes anything.
+    ClusterConfig config = ClusterConfig.load(source.getClusterFile());
+    List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+    var address = new Address("127.0.0.1", PortRanges.reserveRange());
+    nodes.add(new NodeConfig("down", address, List.of(Role.GATEWAY), "down", null, null, null));
+    Path dropFile = directory.resolve("drop.toml");
+    config.withNodes(nodes).save(dropFile);
+    Process drop =
+        CommandResult.createCommand("table", "drop", "seat", "--config", dropFile).start();
+    try (var admin = new SettingsAdmin(ClientConfig.load(source.getClusterFile()))) {
+      while (admin.fetchSettings().droppedTables().isEmpty()) {
+        assertThat(drop.isAlive()).isTrue();
+      }
+      CommandResult.sendSignal(drop, "STOP");
+      source.killNodes();
+      Files.move(directory.resolve("source/data"), directory.resolve("lost"));
+      source.launchNodes();
+      source.runSubcommand("bootstrap").assertSuccess();
+      source.runSubcommand("put", "seat", "1", "--value=sold").assertSuccess();
+
+      CommandResult.sendSignal(drop, "CONT");
+
+      assertThat(drop.waitFor(ProcessCluster.TIMEOUT)).isTrue();
+      assertThat(drop.exitValue()).isEqualTo(3);
+    } finally {
+      drop.destroyForcibly();
     }
   }
 

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** After a trim, the stored files are the only copy of the records. Real processes and files. */
@@ -216,20 +218,25 @@ class CheckpointFilesTest {
   }
 
   /** Without replication, each entry and file of the removed stripe has only one source. */
-  @Test
-  void keepsRecordsAfterRemovalOfStripeAndItsNode() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsRecordsAfterRemovalOfStripeAndItsNode(boolean hasEqualCapacities) throws Exception {
     Path clusterDirectory = directory.resolve("source");
     cluster = new ProcessCluster(clusterDirectory, new LocalTopology(1, 0, 2, 0, 1, 1, 1));
     cluster.startNodes();
     // With equal capacities both stripes get files, whatever else uses the file system.
-    Path clusterFile = cluster.getClusterFile();
-    Files.writeString(clusterFile, "log_capacity_mib = 256\n" + Files.readString(clusterFile));
-    cluster.killAndLaunchNodes();
-    cluster.runSubcommand("status", "--wait").assertSuccess();
+    if (hasEqualCapacities) {
+      Path clusterFile = cluster.getClusterFile();
+      Files.writeString(clusterFile, "log_capacity_mib = 256\n" + Files.readString(clusterFile));
+      cluster.killAndLaunchNodes();
+      cluster.runSubcommand("status", "--wait").assertSuccess();
+    }
     table.writeCommits(cluster, COMMIT_COUNT);
     cluster.runSubcommand("checkpoint").assertSuccess();
     table.writeCommits(cluster, COMMIT_COUNT);
-    assertThat(listStoredFiles("storage-2")).isNotEmpty();
+    if (hasEqualCapacities) {
+      assertThat(listStoredFiles("storage-2")).isNotEmpty();
+    }
 
     try (var client = cluster.connectClient();
         var increments = new IncrementLoop(client)) {

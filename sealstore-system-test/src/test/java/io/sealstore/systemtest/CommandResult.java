@@ -28,6 +28,11 @@ record CommandResult(int exitCode, String output, String errorOutput) {
     return runProcess(createCommand(arguments));
   }
 
+  static void sendSignal(Process process, String signal) throws Exception {
+    runProcess(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()))
+        .assertSuccess();
+  }
+
   static CommandResult runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
     Path outputFile = Files.createTempFile("sealstore", ".out");
     Path errorFile = Files.createTempFile("sealstore", ".err");

@@ -2,13 +2,16 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalTopology;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Random;
@@ -59,6 +62,43 @@ class FullDiskTest {
       }
     } finally {
       runProcess(new ProcessBuilder("umount", "--lazy", "" + directory)).assertSuccess();
+    }
+  }
+
+  /** A start and a checkpoint both create files. */
+  @Test
+  void servesReadsAfterRestartWithoutFreeInodes() throws Exception {
+    Path dataDirectory = Files.createDirectories(directory.resolve("data/storage-1"));
+    String options = "size=640m,nr_inodes=256";
+    var mount =
+        new ProcessBuilder("mount", "-t", "tmpfs", "-o", options, "none", "" + dataDirectory);
+    try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(0))) {
+      assumeTrue(runProcess(mount).exitCode() == 0, "mounting a tmpfs needs CAP_SYS_ADMIN");
+      try {
+        cluster.startNodes();
+        assertThat(cluster.getDataDirectory("storage-1")).isEqualTo(dataDirectory);
+        cluster.runSubcommand("put", "seat", "1", "--value=sold").assertSuccess();
+        Path otherDirectory = Files.createDirectory(dataDirectory.resolve("other"));
+        assertThatThrownBy(
+                () -> {
+                  for (int index = 0; ; index++) {
+                    Files.createFile(otherDirectory.resolve("file-" + index));
+                  }
+                })
+            .hasMessageContaining("No space left on device");
+
+        cluster.killAndLaunchNodes();
+        cluster.startNodes();
+
+        assertThat(cluster.runSubcommand("get", "seat", "1").assertSuccess()).contains("sold");
+        Directories.deleteRecursively(otherDirectory);
+        try (var client = cluster.connectClient()) {
+          commitWhenAccepted(client, 0, createValue(0));
+        }
+        cluster.runSubcommand("checkpoint").assertSuccess();
+      } finally {
+        runProcess(new ProcessBuilder("umount", "--lazy", "" + dataDirectory)).assertSuccess();
+      }
     }
   }
 

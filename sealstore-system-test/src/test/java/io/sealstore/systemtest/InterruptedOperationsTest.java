@@ -108,6 +108,19 @@ class InterruptedOperationsTest {
     }
   }
 
+  /** The command cannot tell whether the reader had appended its request. */
+  @Test
+  void reportsUnknownOutcomeOfCheckpointWhoseReaderFails() throws Exception {
+    try (var cluster = ProcessCluster.startCluster(directory, /* tolerance= */ 0)) {
+      cluster.killNode("reader-1");
+
+      CommandResult result = cluster.runSubcommand("checkpoint");
+
+      assertThat(result.errorOutput()).contains("may still take effect");
+      assertThat(result.exitCode()).isEqualTo(3);
+    }
+  }
+
   @Test
   void namesStorageNodeThatCheckpointHasNotTrimmed() throws Exception {
     try (var cluster = new ProcessCluster(directory, new LocalTopology(1, 1, 1, 0, 1, 1, 1));

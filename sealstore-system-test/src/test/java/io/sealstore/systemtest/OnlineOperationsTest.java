@@ -171,7 +171,8 @@ class OnlineOperationsTest {
     try (var cluster = ProcessCluster.startCluster(directory, /* tolerance= */ 0)) {
       Path clusterFile = cluster.getClusterFile();
       Files.writeString(
-          clusterFile, "bind_interval_micros = 1500\n" + Files.readString(clusterFile));
+          clusterFile,
+          "bind_interval_micros = 1500\nlog_capacity_mib = 256\n" + Files.readString(clusterFile));
       for (int gatewayCount : new int[] {2, 1}) {
         CommandResult.runCommand("local", "start", "--dir", directory, "--gateways", gatewayCount)
             .assertSuccess();
@@ -179,6 +180,7 @@ class OnlineOperationsTest {
         assertThat(cluster.fetchStatus().get("nodes")).hasSize(3 + gatewayCount);
         assertThat(cluster.findProcess("gateway-2").isPresent()).isEqualTo(gatewayCount == 2);
         assertThat(ClusterConfig.load(clusterFile).bindIntervalMicros()).isEqualTo(1500);
+        assertThat(ClusterConfig.load(clusterFile).logCapacityMib()).isEqualTo(256);
       }
       cluster.runSubcommand("restart", "gateway-1").assertFailure("no other node has role=GATEWAY");
       cluster.runSubcommand("drain", "storage-1").assertFailure("add a replacement first");

@@ -89,13 +89,13 @@ class QuotaTest {
         while (client.runReadOnly(tx -> tx.get(firstKey)).value().isPresent()) {
           assertThat(firstDrop.isAlive()).isTrue();
         }
-        sendSignal(firstDrop, "STOP");
+        CommandResult.sendSignal(firstDrop, "STOP");
         // This fails if the first has cleared the flag before the signal.
         var _ = secure.runCommand("table drop seat");
         assertThat(admin.fetchSettings().droppedTables()).isEmpty();
         IntStream.range(0, 20).forEach(index -> growPartition(client, "seat", index));
 
-        sendSignal(firstDrop, "CONT");
+        CommandResult.sendSignal(firstDrop, "CONT");
 
         assertThat(firstDrop.waitFor(ProcessCluster.TIMEOUT)).isTrue();
       } finally {
@@ -240,12 +240,6 @@ class QuotaTest {
 
       cluster.runSubcommand("put", "click0", "a", "--value=b").assertFailure("QUOTA_EXCEEDED");
     }
-  }
-
-  private static void sendSignal(Process process, String signal) throws Exception {
-    CommandResult.runProcess(
-            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()))
-        .assertSuccess();
   }
 
   private static void waitUntilResponse(String nodeId, String expectedText) throws Exception {

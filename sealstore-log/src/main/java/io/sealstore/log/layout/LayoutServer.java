@@ -29,6 +29,7 @@ import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.AdminMessage.StopPermitRequest;
 import io.sealstore.protocol.message.LayoutMessage.LossReport;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.PauseAwareClock;
@@ -109,6 +110,8 @@ public final class LayoutServer {
             () -> controller.findRefusal().or(detector::findPeerRefusal));
     ClusterGauges.registerGauges(environment.getMetrics(), reporter);
     addAdminHandlers(environment, admin, reporter);
+    environment.addMessageHandler(
+        StopPermitRequest.class, new StopPermits(environment, monitor)::handleRequest);
     environment.addMessageHandler(
         LossReport.class, (_, report) -> cluster.getAmendments().reportLoss(report.lostWitness()));
   }

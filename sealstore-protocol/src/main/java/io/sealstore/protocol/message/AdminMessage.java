@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.SignedTerm;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.transaction.FeedUsage;
 import io.sealstore.protocol.transaction.Outcome;
@@ -218,6 +219,25 @@ public sealed interface AdminMessage extends Message {
   /** Asks a node to stop gracefully and exit, so that its supervisor starts it again. */
   @WireId(178)
   record RestartRequest(long requestId) implements AdminMessage {}
+
+  /**
+   * Asks a layout server for the permit to restart {@code member}. It is granted only while all
+   * {@code runningMembers}, from which the stop was planned, still run and have no such permit.
+   */
+  @WireId(226)
+  @Since(6)
+  record StopPermitRequest(long requestId, Member member, List<Member> runningMembers)
+      implements AdminMessage {
+    public static final int FIRST_VERSION = 6;
+
+    /** A command must use its permit within half of this time. */
+    public static final long PERMIT_NANOS = Timing.SETTLING_TIME_NANOS;
+  }
+
+  /** The answer to a {@link StopPermitRequest}. */
+  @WireId(227)
+  @Since(6)
+  record StopPermitReply(long requestId, boolean isGranted) implements AdminMessage {}
 
   /**
    * Asks a layout server for an epoch that starts at or above {@code minStartOffset} (rule 12).

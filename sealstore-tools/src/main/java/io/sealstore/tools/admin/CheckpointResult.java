@@ -59,6 +59,9 @@ public record CheckpointResult(long trimOffset, List<String> feedNames, TrimRepo
       throws IOException, InterruptedException {
     try (PeerCluster standby = admin.connectPeer(admin.fetchLayout())) {
       return TrimReport.fetchReport(admin, standby, trimOffset);
+    } catch (IOException e) {
+      throw new IncompleteCommandException(
+          "the log is trimmed, but %s; repeat this command".formatted(e.getMessage()), e);
     }
   }
 }

@@ -39,11 +39,14 @@ final class CheckpointRun {
     }
     List<String> readerIds = admin.getConfig().toTopology().getNodeIds(Role.READER);
     if (listReaderIds(State.FAILED).containsAll(readerIds)) {
-      throw new IOException(
+      // A reader can fail after it has appended the request.
+      throw new IncompleteCommandException(
           "no reader completed the checkpoint: "
               + repliesByReaderId.values().stream()
                   .map(reply -> reply.exceptionNow().getMessage())
-                  .toList());
+                  .toList()
+              + ". The request may still take effect; repeat this command",
+          null);
     }
     Optional<ClusterStatus> status = admin.fetchNewestStatus();
     Predicate<String> isServing =

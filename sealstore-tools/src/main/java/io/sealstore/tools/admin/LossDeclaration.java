@@ -18,6 +18,7 @@ public final class LossDeclaration {
   public record Result(long epoch, boolean wasNeeded) {}
 
   private final ClusterAdmin admin;
+  private boolean mayBeAccepted;
 
   public LossDeclaration(ClusterAdmin admin) {
     this.admin = admin;
@@ -42,12 +43,24 @@ public final class LossDeclaration {
     boolean isNeeded = includesAwaitedNode(nodeIds, initial);
     ClusterStatus result =
         isNeeded
-            ? admin.waitForChange(
-                timeout,
-                "repeat this command, or start the nodes to withdraw it",
-                status -> sendRequests(nodeIds, initial.layout(), status))
+            ? waitForDeclaration(nodeIds, initial.layout(), timeout)
             : admin.waitForStatus(timeout, status -> checkFormerMembers(nodeIds, status));
     return new Result(result.layout().epoch(), isNeeded);
+  }
+
+  /** A server that has accepted the declaration may act on it, although another refuses it. */
+  private ClusterStatus waitForDeclaration(List<String> nodeIds, Layout initial, Duration timeout)
+      throws IOException, InterruptedException {
+    String remedy = "repeat this command, or start the nodes to withdraw it";
+    try {
+      return admin.waitForChange(timeout, remedy, status -> sendRequests(nodeIds, initial, status));
+    } catch (IllegalArgumentException e) {
+      if (mayBeAccepted) {
+        throw new IncompleteCommandException(
+            e.getMessage() + ". The request may still take effect; " + remedy, e);
+      }
+      throw e;
+    }
   }
 
   /** Besides members, restarted layout servers can wait for spares. */
@@ -97,13 +110,18 @@ public final class LossDeclaration {
       return Optional.empty();
     }
     checkNoneHasRejoined(nodeIds, initial, status.layout());
-    for (DeclareLostReply reply :
-        admin.collectLayoutReplies(
-            id -> new DeclareLostRequest(id, status.layout().epoch(), nodeIds),
-            DeclareLostReply.class)) {
-      if (!reply.refusal().isEmpty()) {
-        throw new IllegalArgumentException(reply.refusal());
-      }
+    List<String> refusals =
+        admin
+            .collectLayoutReplies(
+                id -> new DeclareLostRequest(id, status.layout().epoch(), nodeIds),
+                DeclareLostReply.class)
+            .stream()
+            .map(DeclareLostReply::refusal)
+            .toList();
+    Optional<String> refusal = refusals.stream().filter(text -> !text.isEmpty()).findFirst();
+    mayBeAccepted |= refusals.contains("");
+    if (refusal.isPresent()) {
+      throw new IllegalArgumentException(refusal.get());
     }
     return Redundancy.findProblem(status).or(() -> Optional.of("the epoch has not changed"));
   }

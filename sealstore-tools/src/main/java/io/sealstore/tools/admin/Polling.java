@@ -37,7 +37,7 @@ public final class Polling {
    *
    * @param remedy tells the operator how to resolve that outcome
    */
-  static void waitForChange(Duration timeout, String remedy, Condition condition)
+  public static void waitForChange(Duration timeout, String remedy, Condition condition)
       throws IOException, InterruptedException {
     Optional<String> failure = pollCondition(timeout, condition);
     if (failure.isPresent()) {

@@ -4,11 +4,15 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.RestartRequest;
+import io.sealstore.protocol.message.AdminMessage.StopPermitReply;
+import io.sealstore.protocol.message.AdminMessage.StopPermitRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +45,8 @@ public final class RollingRestart {
   /** Covers the return of a gateway's connections, which takes 5 to 10 s, and their first load. */
   public static final Duration DEFAULT_GATEWAY_WARM_UP = Duration.ofSeconds(15);
 
+  private static final Duration PERMIT_RETRY_DELAY = Duration.ofMillis(200);
+
   private final ClusterAdmin admin;
   private final ClusterConfig config;
   private final Supervisor supervisor;
@@ -69,8 +75,19 @@ public final class RollingRestart {
     nodeIds.stream().distinct().forEach(nodeId -> remainingIds.add(config.getNode(nodeId).id()));
     ClusterStatus status = waitUntilRestartable(remainingIds, null);
     List<String> restartedIds = new ArrayList<>();
+    long stepStartNanos = System.nanoTime();
     while (retainRunningNodes(remainingIds, status)) {
       String nodeId = selectNode(remainingIds, status);
+      if (!tryAcquirePermit(nodeId, status)) {
+        if (System.nanoTime() - stepStartNanos > timeout.toNanos()) {
+          throw new IOException(
+              "timeoutSeconds=%d elapsed: node=%s got no permit to stop, because another restart runs or nodes keep failing"
+                  .formatted(timeout.toSeconds(), nodeId));
+        }
+        Thread.sleep(PERMIT_RETRY_DELAY);
+        status = waitUntilRestartable(remainingIds, null);
+        continue;
+      }
       restartedIds.add(nodeId);
       progress.accept("Restarting " + nodeId);
       remainingIds.remove(nodeId);
@@ -84,8 +101,28 @@ public final class RollingRestart {
         Thread.sleep(gatewayWarmUp);
         status = waitUntilRestartable(remainingIds, null);
       }
+      stepStartNanos = System.nanoTime();
     }
     return restartedIds;
+  }
+
+  /** Overlapping commands wait for the same status, so all ask the same layout server. */
+  private boolean tryAcquirePermit(String nodeId, ClusterStatus status) {
+    if (status.layout().clusterVersion() < StopPermitRequest.FIRST_VERSION) {
+      return true;
+    }
+    Member member = Redundancy.findNode(status, nodeId).orElseThrow().member();
+    List<Member> runningMembers =
+        status.nodes().stream().filter(NodeStatus::isUp).map(NodeStatus::member).toList();
+    long startNanos = System.nanoTime();
+    return admin
+            .sendQuery(
+                Collections.min(status.layout().layoutServers().getNodeIds()),
+                id -> new StopPermitRequest(id, member, runningMembers),
+                StopPermitReply.class)
+            .handle((reply, failure) -> failure == null && reply.isGranted())
+            .join()
+        && System.nanoTime() - startNanos < StopPermitRequest.PERMIT_NANOS / 2;
   }
 
   /** Returns whether any of {@code nodeIds} remains. */

@@ -146,6 +146,11 @@ final class LocalResize {
         node.dataDirectory(),
         node.failureDomain(),
         shard,
-        node.httpAddress());
+        node.httpAddress(),
+        node.listenAddress(),
+        node.httpListenAddress(),
+        node.site(),
+        node.probeAddress(),
+        node.elastic());
   }
 }

@@ -122,6 +122,7 @@ public record LocalTopology(
         shardCount,
         current.credentialsDirectory(),
         current.bindIntervalMicros(),
+        current.logCapacityMib(),
         createConfig(current.clusterId()).nodes());
   }
 

@@ -7,6 +7,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
 import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.tools.admin.ClusterAdmin;
@@ -105,11 +106,17 @@ public final class SettingsAdmin implements AutoCloseable {
    */
   public long dropTable(String table) throws IncompleteCommandException {
     Key.checkTable(table);
-    var deleter = new TableDeleter(client, table);
+    try (var deleter = new TableDeleter(config, client, table)) {
+      return runDrop(table, deleter);
+    }
+  }
+
+  private long runDrop(String table, TableDeleter deleter) throws IncompleteCommandException {
     SettingsRecord.Plan plan = record.createPlan("the drop of table=" + table);
     if (!fetchSettings().droppedTables().contains(table) && deleter.isEmpty()) {
       throw new IllegalArgumentException("table=" + table + " has no records and no counters");
     }
+    long logId = client.getAsyncClient().getLogId();
     long version =
         record.commitChange(plan, settings -> settings.withDrop(table, /* isRunning= */ true));
     var _ = startConfirmation(version).awaitUnconfirmedNames();
@@ -120,6 +127,13 @@ public final class SettingsAdmin implements AutoCloseable {
           "the drop of table=%s has begun, and refuses its puts until you repeat it: %s"
               .formatted(table, e.getMessage()),
           e);
+    }
+    // The drop also looks finished in a log that has lost its start.
+    if (LogIds.areConflicting(logId, client.getAsyncClient().getLogId())) {
+      throw new IncompleteCommandException(
+          "the cluster was restored or has failed over during the drop of table=%s; repeat it if the table has records"
+              .formatted(table),
+          null);
     }
     return deleter.getDeletedCount();
   }

@@ -1,19 +1,31 @@
 package io.sealstore.tools.security;
 
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.ClientConnection;
+import io.sealstore.client.ClientPool;
 import io.sealstore.client.CounterValue;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.SealstoreException;
+import io.sealstore.client.SnapshotClient;
+import io.sealstore.client.SnapshotClient.CounterTablePage;
+import io.sealstore.client.SnapshotClient.TableCursor;
+import io.sealstore.client.SnapshotClient.TablePage;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.tools.security.TablePager.Page;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Deletes the records and counters of one table, in many transactions. */
-final class TableDeleter {
+final class TableDeleter implements AutoCloseable {
   /** The largest keys of one transaction stay below its size limit. */
   private static final int BATCH_SIZE = 2048;
 
@@ -22,27 +34,22 @@ final class TableDeleter {
 
   private final SealstoreClient client;
   private final String table;
+  private final ClientPool pool;
+  private final ClientConnection connection;
+  private final SnapshotClient pageClient;
   private long deletedCount;
 
-  TableDeleter(SealstoreClient client, String table) {
+  TableDeleter(ClientConfig config, SealstoreClient client, String table) {
     this.client = client;
     this.table = table;
+    this.pool = ClientPool.open(config, /* threadCount= */ 1);
+    this.connection = pool.createConnection();
+    this.pageClient = SnapshotClient.of(connection.createClient());
   }
 
   boolean isEmpty() {
-    Consumer<List<?>> stopAtRecord =
-        page -> {
-          if (!page.isEmpty()) {
-            throw new CancellationException();
-          }
-        };
-    try {
-      var _ = client.scanTable(OPTIONS, table, stopAtRecord::accept);
-      var _ = client.scanCounterTable(OPTIONS, table, stopAtRecord::accept);
-      return true;
-    } catch (CancellationException _) {
-      return false;
-    }
+    return TablePager.visitPages(this::readRecords, List::isEmpty)
+        && TablePager.visitPages(this::readCounters, List::isEmpty);
   }
 
   long getDeletedCount() {
@@ -55,18 +62,15 @@ final class TableDeleter {
    */
   boolean tryDeleteAll(Precondition precondition) {
     try {
-      var _ =
-          client.scanTable(
-              OPTIONS,
-              table,
+      return TablePager.visitPages(
+              this::readRecords,
               page ->
-                  writePage(page, precondition, (writes, record) -> writes.delete(record.key())));
-      var _ =
-          client.scanCounterTable(
-              OPTIONS, table, page -> writePage(page, precondition, TableDeleter::resetCounter));
-      return isEmpty();
+                  writePage(page, precondition, (writes, record) -> writes.delete(record.key())))
+          && TablePager.visitPages(
+              this::readCounters, page -> writePage(page, precondition, TableDeleter::resetCounter))
+          && isEmpty();
     } catch (NotAppliedException e) {
-      // The scan has outlived its snapshot, or a counter or the settings have changed since.
+      // The shards, a counter or the settings have changed since.
       return switch (e.getReason()) {
         case SNAPSHOT_TOO_OLD, OUT_OF_BOUNDS, CONDITION_FAILED -> false;
         default -> throw e;
@@ -74,7 +78,34 @@ final class TableDeleter {
     }
   }
 
-  private <T> void writePage(
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private Page<VersionedRecord> readRecords(TableCursor cursor) {
+    TablePage page =
+        awaitRead(() -> pageClient.readTablePage(OPTIONS, /* snapshot= */ null, table, cursor))
+            .value();
+    return new Page<>(page.records(), page.next());
+  }
+
+  private Page<CounterValue> readCounters(TableCursor cursor) {
+    CounterTablePage page = awaitRead(() -> pageClient.readCounterPage(OPTIONS, table, cursor));
+    return new Page<>(page.counters(), page.next());
+  }
+
+  private <T> T awaitRead(Supplier<CompletableFuture<T>> read) {
+    try {
+      return CompletableFuture.supplyAsync(read, connection.getEventLoop())
+          .thenCompose(Function.identity())
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof SealstoreException cause ? cause : e;
+    }
+  }
+
+  private <T> boolean writePage(
       List<T> page, Precondition precondition, BiConsumer<WriteOperations, T> writer) {
     for (int start = 0; start < page.size(); start += BATCH_SIZE) {
       List<T> batch = page.subList(start, Math.min(page.size(), start + BATCH_SIZE));
@@ -85,6 +116,7 @@ final class TableDeleter {
               writes -> batch.forEach(item -> writer.accept(writes, item)));
       deletedCount += batch.size();
     }
+    return true;
   }
 
   /** The lowest value has no inverse, so it takes two passes. */

@@ -65,7 +65,7 @@ public final class LostCommitExport {
               .orElseThrow(() ->
                   new IOException(
                       "the cluster of --primary has not replaced that of --config by force"));
-      Polling.waitUntil(timeout, () -> requestDeposition(former));
+      Polling.waitForChange(timeout, "repeat this command", () -> requestDeposition(former));
       long lastCopiedPosition = Position.getSnapshotAt(range.startOffset() - 1);
       long afterPosition = Math.max(minPosition, lastCopiedPosition);
       long lastPosition = Position.getSnapshotAt(former.fetchStatus().layout().startOffset() - 1);

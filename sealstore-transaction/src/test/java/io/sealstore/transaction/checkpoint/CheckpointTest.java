@@ -222,7 +222,9 @@ class CheckpointTest {
 
     cluster.assertReadersEqualReference();
     assertThat(getMetric(SECOND_REPLICA, "checkpoint_takeovers_total")).isPositive();
-    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isPositive();
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_starts_total")).isEqualTo(1);
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isEqualTo(1);
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_takeovers_total")).isZero();
     assertThat(getMetric(FIRST_REPLICA, "restore_starts_total")).isEqualTo(1);
   }
 

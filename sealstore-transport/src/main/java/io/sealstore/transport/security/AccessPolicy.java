@@ -56,6 +56,7 @@ public final class AccessPolicy {
           entry(AdminMessage.ResetTimeRequest.class, ADMIN),
           entry(AdminMessage.ImportTimeRequest.class, ADMIN),
           entry(AdminMessage.RestartRequest.class, ADMIN),
+          entry(AdminMessage.StopPermitRequest.class, ADMIN),
           entry(AdminMessage.DigestRequest.class, ADMIN),
           entry(AdminMessage.OutcomeRequest.class, ADMIN),
           entry(AdminMessage.ReplayRequest.class, ADMIN),

@@ -52,6 +52,22 @@ public final class SessionSnapshotClient implements SnapshotClient {
   public CompletableFuture<Result<TablePage>> readTablePage(
       TransactionOptions options, @Nullable Snapshot snapshot, String table, TableCursor cursor) {
     Key.checkTable(table);
+    return readPage(options, snapshot, table, cursor);
+  }
+
+  @Override
+  public CompletableFuture<CounterTablePage> readCounterPage(
+      TransactionOptions options, String table, TableCursor cursor) {
+    return readPage(
+            options, /* snapshot= */ null, Key.of(table, "").toCounterKey().getTable(), cursor)
+        .thenApply(Result::value)
+        .thenApply(page ->
+            new CounterTablePage(
+                page.records().stream().map(CounterScan::decodeCounter).toList(), page.next()));
+  }
+
+  private CompletableFuture<Result<TablePage>> readPage(
+      TransactionOptions options, @Nullable Snapshot snapshot, String table, TableCursor cursor) {
     var policy = new SnapshotPolicy(session, bindOptions(options, snapshot));
     var read = new TablePageRead(session, options, policy, table, cursor);
     return startRead(options, snapshot, policy, read::startRequest)

@@ -24,12 +24,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one layout server has heard from each node, and its connections to them. A node is up,
  * suspected, or neither while this server has not been able to observe it for long enough.
  */
 public final class NodeMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
+
   /** The first disconnect can be any broken connection. The second is the failed reconnect. */
   private static final int DISCONNECTS_OF_DEAD_PROCESS = 2;
 
@@ -50,6 +54,11 @@ public final class NodeMonitor {
     final Peer outboundPeer;
     @Nullable Peer inboundPeer;
     @Nullable Heartbeat heartbeat;
+
+    /** The incarnation that has last answered on the open connection to the node's address. */
+    @Nullable Member addressedMember;
+
+    @Nullable Member ignoredMember;
     long heartbeatNanos;
     boolean sendsKeepAlives;
     int disconnectCount;
@@ -325,7 +334,7 @@ public final class NodeMonitor {
       sender.send(createProbe());
     }
     Observation observation = observations.get(heartbeat.node().nodeId());
-    if (observation == null) {
+    if (observation == null || !checkAddress(sender, observation, heartbeat.node())) {
       return;
     }
     if (!checkReception(sender, observation, heartbeat)) {
@@ -354,6 +363,31 @@ public final class NodeMonitor {
       observationsByPeer.put(sender, observation);
       observation.inboundPeer = sender;
     }
+  }
+
+  /**
+   * Returns false while another incarnation is up at the node's address. The host that a node has
+   * moved from may start it again, and each process would make the other look restarted.
+   */
+  private boolean checkAddress(Peer sender, Observation observation, Member member) {
+    if (sender.equals(observation.outboundPeer)) {
+      observation.addressedMember = member;
+    }
+    Member addressed = observation.addressedMember;
+    if (addressed == null || addressed.equals(member) || !isUp(addressed)) {
+      return true;
+    }
+    // After a restart, the new incarnation answers this.
+    if (!member.equals(observation.ignoredMember)) {
+      observation.ignoredMember = member;
+      observation.outboundPeer.send(createProbe());
+      LOG.warn(
+          "Ignoring member={} on connection={} while member={} answers at its address. If both run, stop the first",
+          member,
+          sender,
+          addressed);
+    }
+    return false;
   }
 
   /**
@@ -405,6 +439,7 @@ public final class NodeMonitor {
     }
     boolean wasUp = isUp(observation.nodeId);
     if (peer.equals(observation.outboundPeer)) {
+      observation.addressedMember = null;
       observation.disconnectCount++;
       observation.disconnectNanos = clock.getNanoTime();
     } else {
