@@ -8,6 +8,8 @@
 
 **Fix.** Each page has a snapshot of its own. One snapshot proved no more, because the gateways refuse the table's puts.
 
+That alone emptied the table, but the scan that verified it took longer than the script waits. The readers' counts now replace that scan, unless they are missing or above 0.
+
 **Cost.** The pages of different shards are no longer read at the same time.
 
 **Tests.** `TablePagerTest`, and the reproduction in `checks`.

@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 
 /** The stored records and counters of one table, and the size of their keys and values. */
 public record TableSize(String name, long recordCount, long sizeBytes) {
+  /** The name under which a reader counts the tables beyond its limit. */
+  public static final String OTHER_TABLES = "$other";
+
   /** Adds up the sizes with equal names, and returns the largest first. */
   public static List<TableSize> mergeSizes(Stream<TableSize> sizes) {
     return sizes

@@ -150,13 +150,25 @@ public final class SettingsAdmin implements AutoCloseable {
   private long finishDrop(String table, SettingsRecord.Plan plan, TableDeleter deleter) {
     SettingsRecord.Snapshot snapshot = record.fetchSnapshot();
     while (snapshot.settings().droppedTables().contains(table)) {
-      if (deleter.tryDeleteAll(snapshot.createPrecondition())) {
+      if (deleter.tryDeleteAll(snapshot.createPrecondition(), () -> isCountedAsEmpty(table))) {
         record.replaceIfUnchanged(
             plan, snapshot, snapshot.settings().withDrop(table, /* isRunning= */ false));
       }
       snapshot = record.fetchSnapshot();
     }
     return snapshot.version();
+  }
+
+  /** Returns false if a shard does not answer, or may count {@code table} among the others. */
+  private boolean isCountedAsEmpty(String table) {
+    return TableSizes.fetchSizes(admin.getClient(), config.cluster(), SIZES_TIMEOUT)
+        .thenApply(sizes ->
+            sizes.stream()
+                .filter(
+                    size -> size.name().equals(table) || size.name().equals(TableSize.OTHER_TABLES))
+                .allMatch(size -> size.recordCount() == 0))
+        .exceptionally(_ -> false)
+        .join();
   }
 
   @Override

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Deletes the records and counters of one table, in many transactions. */
@@ -57,10 +57,12 @@ final class TableDeleter implements AutoCloseable {
   }
 
   /**
-   * Returns whether a scan has found the table empty afterwards. Each transaction requires {@code
-   * precondition}, and the call ends when that fails.
+   * Returns whether the table was empty afterwards. Each transaction requires {@code precondition},
+   * and the call ends when that fails.
+   *
+   * @param isCountedAsEmpty saves a second scan, which may load the evicted records of other tables
    */
-  boolean tryDeleteAll(Precondition precondition) {
+  boolean tryDeleteAll(Precondition precondition, BooleanSupplier isCountedAsEmpty) {
     try {
       return TablePager.visitPages(
               this::readRecords,
@@ -68,7 +70,7 @@ final class TableDeleter implements AutoCloseable {
                   writePage(page, precondition, (writes, record) -> writes.delete(record.key())))
           && TablePager.visitPages(
               this::readCounters, page -> writePage(page, precondition, TableDeleter::resetCounter))
-          && isEmpty();
+          && (isCountedAsEmpty.getAsBoolean() || isEmpty());
     } catch (NotAppliedException e) {
       // The shards, a counter or the settings have changed since.
       return switch (e.getReason()) {
@@ -97,8 +99,8 @@ final class TableDeleter implements AutoCloseable {
 
   private <T> T awaitRead(Supplier<CompletableFuture<T>> read) {
     try {
-      return CompletableFuture.supplyAsync(read, connection.getEventLoop())
-          .thenCompose(Function.identity())
+      return CompletableFuture.completedFuture(true)
+          .thenComposeAsync(_ -> read.get(), connection.getEventLoop())
           .join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof SealstoreException cause ? cause : e;

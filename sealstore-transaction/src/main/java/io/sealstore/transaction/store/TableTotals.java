@@ -25,7 +25,7 @@ final class TableTotals {
   }
 
   private final Long2ObjectHashMap<Total> totalsByTableId = new Long2ObjectHashMap<>();
-  private final Total otherTables = new Total("$other");
+  private final Total otherTables = new Total(TableSize.OTHER_TABLES);
 
   /** {@code sign} is 1 for a record that is stored, and -1 for one that is removed. */
   void addRecord(KeySlice key, long sign, long bytesDelta) {

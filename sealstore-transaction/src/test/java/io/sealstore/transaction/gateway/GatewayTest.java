@@ -178,6 +178,21 @@ class GatewayTest {
   }
 
   @Test
+  void reportsDiscardedSnapshotWhileOtherReplicaIsSilent() {
+    List<Key> keys = IntStream.range(0, 20).mapToObj(index -> Key.of("t", "p" + index)).toList();
+    network.setIsolated("0a", true);
+    idsWithoutSnapshot = List.of("0b");
+    runMillis(2000);
+
+    sendRequests(createRead(1, keys));
+    runMillis(100);
+
+    assertThat(client.messages).hasSize(1);
+    assertThat(((Refusal) client.messages.remove()).reason())
+        .isEqualTo(Refusal.Reason.SNAPSHOT_TOO_OLD);
+  }
+
+  @Test
   void stopsReadingForClientThatReadsNoReplies() {
     client.messageBytes = 1 << 20;
 

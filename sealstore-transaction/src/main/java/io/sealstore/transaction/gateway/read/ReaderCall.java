@@ -18,6 +18,10 @@ abstract class ReaderCall {
   BucketRange buckets;
   RemoteReader reader;
   List<RemoteReader> refusingReaders;
+
+  /** The answer of a replica that lacks the history or the records, in case no other answers. */
+  @Nullable ClientMessage fallbackReply;
+
   long startNanos;
   long sendNanos;
 

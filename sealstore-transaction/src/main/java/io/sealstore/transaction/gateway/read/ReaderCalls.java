@@ -1,5 +1,7 @@
 package io.sealstore.transaction.gateway.read;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.sealstore.log.SequenceMap;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
@@ -12,6 +14,7 @@ import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.VerdictReply;
 import io.sealstore.protocol.message.ReaderMessage;
+import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.PauseAwareClock;
@@ -36,6 +39,10 @@ public final class ReaderCalls {
    * moved, so moving one that it is about to answer only adds load.
    */
   private static final long MIN_WAIT_NANOS = 3 * Timing.TICK_NANOS;
+
+  /** A call that one replica has answered waits no longer for another, which may know more. */
+  private static final long MAX_SILENT_TICKS =
+      DetectionTiming.STALL_TIMEOUT_NANOS / Timing.TICK_NANOS;
 
   private final Tracer tracer;
   private final PauseAwareClock clock;
@@ -116,6 +123,7 @@ public final class ReaderCalls {
     call.message = message;
     call.buckets = buckets;
     call.refusingReaders = List.of();
+    call.fallbackReply = null;
     call.startNanos = clock.getTickNanos();
     tracer.startStage(TraceStage.READ_CALL, requestId);
     calls.put(requestId, call);
@@ -139,8 +147,7 @@ public final class ReaderCalls {
     ReaderCall call = calls.get(reply.requestId());
     if (call != null
         && reply.mismatches().stream().anyMatch(mismatch -> mismatch.record().isOmitted())
-        && (!call.reader.peer.equals(sender)
-            || tryOtherReplica(call, /* isUnavailable= */ false))) {
+        && (!call.reader.peer.equals(sender) || tryOtherReplica(call, reply))) {
       return;
     }
     handleReply(sender, reply, reply.snapshot());
@@ -166,19 +173,26 @@ public final class ReaderCalls {
         isUnavailable
             || refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD
             || (refusal.reason() == Refusal.Reason.OVERLOADED && call.reader.isLoading);
-    if (!isOfThisReplica || !tryOtherReplica(call, isUnavailable)) {
-      finishCall(call.requestId, refusal);
+    if (!isOfThisReplica || !tryOtherReplica(call, isUnavailable ? null : refusal)) {
+      finishCall(
+          call.requestId,
+          isUnavailable ? requireNonNullElse(call.fallbackReply, refusal) : refusal);
     }
   }
 
-  /** Excludes the call's reader, and returns whether the call has moved to another one. */
-  private boolean tryOtherReplica(ReaderCall call, boolean isUnavailable) {
+  /**
+   * Excludes the call's reader, and returns whether the call has moved to another one.
+   *
+   * @param reply that reader's answer, or null if it is unavailable
+   */
+  private boolean tryOtherReplica(ReaderCall call, @Nullable ClientMessage reply) {
     call.refusingReaders = new ArrayList<>(call.refusingReaders);
     call.refusingReaders.add(call.reader);
     RemoteReader other = readers.findReader(call.buckets, call.refusingReaders);
-    if (other == null || (isUnavailable && !other.isResponsive())) {
+    if (other == null || (reply == null && !other.isResponsive())) {
       return false;
     }
+    call.fallbackReply = reply == null ? call.fallbackReply : reply;
     moveCall(call, other);
     return true;
   }
@@ -207,8 +221,11 @@ public final class ReaderCalls {
       RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
       if (best == null
           || readers.blocksOtherShards(best)
-          || clock.getTickNanos() - call.startNanos > Timing.READ_TIMEOUT_NANOS) {
-        finishCall(call.requestId, createUnavailableRefusal(call.buckets));
+          || clock.getTickNanos() - call.startNanos > Timing.READ_TIMEOUT_NANOS
+          || (call.fallbackReply != null && best.unresponsiveTickCount > MAX_SILENT_TICKS)) {
+        finishCall(
+            call.requestId,
+            requireNonNullElse(call.fallbackReply, createUnavailableRefusal(call.buckets)));
       } else if (isMoveUseful(call, best)) {
         moveCall(call, best);
       }
