@@ -15,7 +15,8 @@ A wrong guess was that any spare with a slow disk triggers it. One that has alwa
 
 **Cost.** A disk that is slow only under load becomes eligible sooner. The rewrite of every 60 s cleared it after 5 minutes. A very slow spare [fails `/ready` more often](../failure-detection/probe-repeats-disk-stalls.md).
 
-**Open.** `drain` still waits while every spare is slow. As an experiment, a member that `wasDrained` accepted any preferred spare, and all three tests passed. That was not kept.
-It gives up a complete, fast replica for one whose repair may never catch up, and with a second slow member every commit waits for a slow disk. `wasDrained` also outlasts a restart, so two such slow nodes could keep replacing each other.
+**Fix of the first cause.** A member that is being drained accepts a slow spare, if F+1 other members are complete and fast, so that no commit waits for the slow disk. Otherwise `drain` still waits, on purpose, and names the spares. Until its repair ends, the slow replica protects nothing, which is why the drained disk is kept until `drain` returns.
 
-**Tests.** `SlowSpareScenarioTest`, whose `drainsReplicaToSlowSpare` is expected to fail, and `RedundancyTest.namesSlowSpareThatDelaysDrain`.
+An earlier experiment let any member that `wasDrained` accept any spare. That flag outlasts a restart, so two slow nodes could keep replacing each other, and a second slow member made every commit slow.
+
+**Tests.** `SlowSpareScenarioTest`, `PlacementTest.usesSlowSpareOnlyForDrainedMemberBesideFastQuorum` and `RedundancyTest.namesSlowSpareThatDelaysDrain`.

@@ -7,7 +7,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The only spare storage node is a former replica that was replaced for its slow disk. */
 class SlowSpareScenarioTest {
@@ -21,9 +20,6 @@ class SlowSpareScenarioTest {
   private final SimulatedNode slowNode = cluster.getReplicas(0).getLast();
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/operations/drain-waits-for-slow-spares.md",
-      withExceptions = AssertionFailedError.class)
   void drainsReplicaToSlowSpare() {
     replaceSlowReplica();
 

@@ -7,6 +7,7 @@ import io.sealstore.log.layout.cluster.ClusterState;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.cluster.NodeState;
 import io.sealstore.log.layout.cluster.NodeState.Degradation;
+import io.sealstore.log.layout.placement.Candidate.Defect;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Health;
@@ -60,7 +61,7 @@ final class CandidateSelector {
                 named,
                 named.nodeId(),
                 shouldKeepMember(),
-                false,
+                Defect.NONE,
                 false,
                 false,
                 NodeState.NO_STRIPE));
@@ -100,16 +101,23 @@ final class CandidateSelector {
     boolean isLeavingGroup = isNamed && role != Role.SEQUENCER && state.isDrained(member);
     // The spares are needed for a missing stripe, which relieves all full members at once.
     boolean isStripeMissing = layout.stripes().size() < state.stripeCount();
-    boolean hasBadDisk =
-        health.storage().isDiskSlow()
-            || (health.storage().isDiskFull() && !(isNamed && isStripeMissing));
+    Defect defect = Defect.NONE;
+    if (isLeavingGroup) {
+      defect = Defect.DRAINED;
+    } else if (role == Role.STORAGE
+        && health.storage().isDiskFull()
+        && !(isNamed && isStripeMissing)) {
+      defect = Defect.FULL;
+    } else if (role == Role.STORAGE && health.storage().isDiskSlow()) {
+      defect = Defect.SLOW;
+    }
     return Optional.of(
         new Candidate(
             member,
             configured.failureDomain(),
             (isLeavingGroup || !state.isDrained(member))
                 && (isNamed ? shouldKeepMember() : shouldJoin(node, named != null)),
-            isLeavingGroup || (role == Role.STORAGE && hasBadDisk),
+            defect,
             node.drainedIncarnation() != 0,
             !isOutage
                 && node.isRunning(member)

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.placement;
 
+import io.sealstore.log.layout.placement.Candidate.Defect;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
@@ -113,14 +114,21 @@ final class Placement {
         Candidate member = group.remove(memberIndex);
         Candidate successor = member;
         if (member.isUnsuitable() || listDomains(index).contains(member.failureDomain())) {
-          successor =
-              selectSpare(index, spare -> spare.isPreferred() && !spare.isUnsuitable())
-                  .orElse(member);
+          boolean acceptsSlowSpare = member.defect() == Defect.DRAINED && hasFastQuorum(group);
+          Predicate<Candidate> isAllowed =
+              spare -> !spare.isUnsuitable() || (acceptsSlowSpare && spare.defect() == Defect.SLOW);
+          successor = selectSpare(index, isAllowed.and(Candidate::isPreferred)).orElse(member);
         }
         group.add(memberIndex, successor);
         spares.remove(successor.member().nodeId());
       }
     }
+  }
+
+  /** Returns whether commits would wait for no other disks than those of {@code members}. */
+  private boolean hasFastQuorum(List<Candidate> members) {
+    return members.stream().filter(member -> member.isRepaired() && !member.isUnsuitable()).count()
+        >= minimumSize;
   }
 
   /** Both groups lack a copy until their repair, so there is one swap at a time. */
@@ -204,6 +212,7 @@ final class Placement {
     return allowedSpares.stream()
         .min(
             Comparator.comparing(Candidate::isLastChoice)
+                .thenComparing(Candidate::isUnsuitable)
                 .thenComparing(spare -> spare.lastStripeIndex() != index)
                 .thenComparingInt(spare -> -spareCounts.getOrDefault(spare.failureDomain(), 0)));
   }

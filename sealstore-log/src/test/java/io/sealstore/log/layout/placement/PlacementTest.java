@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.Fixtures;
 import io.sealstore.log.layout.cluster.NodeState;
+import io.sealstore.log.layout.placement.Candidate.Defect;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The second character of a node's id is its failure domain. */
 class PlacementTest {
@@ -66,11 +69,32 @@ class PlacementTest {
   @Test
   void returnsNodeToItsLastStripe() {
     List<Candidate> candidates = createCandidates("a1", "b2", "c1", "d2");
-    candidates.add(new Candidate(Fixtures.createMember("e3"), "3", true, false, false, true, 1));
+    candidates.add(
+        new Candidate(Fixtures.createMember("e3"), "3", true, Defect.NONE, false, true, 1));
     List<Group> groups =
         List.of(Fixtures.createGroup("a1", "b2"), Fixtures.createGroup("c1", "d2"));
 
     assertThat(placeGroups(groups, 2, 1, candidates)).containsExactly("a1 b2", "c1 d2 e3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DRAINED,NONE,SLOW,d4",
+    "DRAINED,SLOW,SLOW,a1",
+    "DRAINED,NONE,FULL,a1",
+    "SLOW,NONE,SLOW,a1"
+  })
+  void usesSlowSpareOnlyForDrainedMemberBesideFastQuorum(
+      Defect memberDefect, Defect otherDefect, Defect spareDefect, String expectedId) {
+    List<Candidate> candidates =
+        List.of(
+            createCandidate("a1", memberDefect),
+            createCandidate("b2", otherDefect),
+            createCandidate("c3", Defect.NONE),
+            createCandidate("d4", spareDefect));
+
+    assertThat(placeGroups(List.of(Fixtures.createGroup("a1", "b2", "c3")), 1, 1, candidates))
+        .containsExactly(expectedId + " b2 c3");
   }
 
   @Test
@@ -117,17 +141,20 @@ class PlacementTest {
   private static List<Candidate> createCandidates(String... nodeIds) {
     List<Candidate> candidates = new ArrayList<>();
     for (String nodeId : nodeIds) {
-      candidates.add(
-          new Candidate(
-              Fixtures.createMember(nodeId),
-              nodeId.substring(1),
-              true,
-              false,
-              false,
-              true,
-              NodeState.NO_STRIPE));
+      candidates.add(createCandidate(nodeId, Defect.NONE));
     }
     return candidates;
+  }
+
+  private static Candidate createCandidate(String nodeId, Defect defect) {
+    return new Candidate(
+        Fixtures.createMember(nodeId),
+        nodeId.substring(1),
+        true,
+        defect,
+        false,
+        true,
+        NodeState.NO_STRIPE);
   }
 
   private static Candidate createAvoidedCandidate(String nodeId) {
@@ -135,7 +162,7 @@ class PlacementTest {
         Fixtures.createMember(nodeId),
         nodeId.substring(1),
         false,
-        false,
+        Defect.NONE,
         false,
         true,
         NodeState.NO_STRIPE);
