@@ -7,7 +7,7 @@
 #define END 2
 #define NEVER 9
 
-hidden byte reads_hold_at_commit, absence_is_final, purge_is_invisible, one_feed_event;
+hidden byte reads_hold_at_commit, absence_is_final, purge_is_invisible, one_feed_event, no_overdue_record;
 
 byte position = 1, logTime;
 byte version = 1, expiry = 1;   /* of the stored record; version 0 means none */
@@ -140,6 +140,20 @@ active proctype blind_put() {
     version = position; select(expiry : 1 .. END + 1); feedHasRecord = true
   }
 }
+
+#ifdef WITH_SCAN
+/* A scan awaits a reader's report that covers its overdue time, and reads at any later snapshot. */
+active proctype table_scan() {
+  byte overdue;
+  select(overdue : 1 .. END);
+#ifdef MUTANT_RULE_13_SCAN_IGNORES_PIN
+  logTime >= overdue;
+#else
+  KEY_TIME >= overdue;
+#endif
+  CHECK(no_overdue_record, VISIBLE == 0 || expiry > overdue)
+}
+#endif
 
 active proctype ticks_and_reads() {
   byte stamp;

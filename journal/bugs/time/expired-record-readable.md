@@ -55,8 +55,22 @@ A delayed commit that read a shard without a reader can time out, even if it rea
 
 ## With log time
 
-Three cases remain, and no fix was built. In each, the record is still present at the newest snapshot that the gateway can get, so reporting it as absent would let a purchase commit after a read had shown its hold gone.
+Three cases remained, which an independent reviewer (a model) found in the manual. In each, the record is still present at the newest snapshot that the gateway can get.
+Reporting it as absent would let a purchase commit after a read had shown its hold gone. So one rule replaces the three exceptions: **a reply with an overdue record is never returned.**
 
-- **Under a pin.** Other reads could wait for the pin's end, for up to 2 s. The holder cannot, or a scan of records that keep expiring would starve. `GatewayExpiryScenarioTest.returnsNoPinnedHoldAfterItsExpiryTime` is expected to fail.
-- **On disks that refuse a tick,** the only alternative is to refuse the read until space is freed.
-- **At a cut-off gateway or a lagging standby,** a `STALE` read has no time that a quorum has confirmed. The same alternative would refuse every stale read of a record with an expiry time.
+| Case | Cause | Now |
+|---|---|---|
+| Under a pin | A record counted as overdue only while log time was behind. | Readers report the age of the oldest pin, and other reads and table scans wait until it has ended, for at most 1 s. The holder's call began before its pin, so nothing is overdue for it. |
+| Disks that refuse a tick, or a lagging standby | The gateway returned the record. | The read or validation is refused: with `DISK_FULL`, or at a standby until the expiry is copied. |
+| A cut-off gateway | It had no time, and checked nothing. | It extends its last round by its monotonic clock. That estimate never reaches a reply or the log, so a wrong one only delays or refuses a read. |
+
+A table scan cannot wait in the last two cases, and some idempotency key is nearly always overdue. Refusing all scans would stop an export when it is needed most.
+So the first page returns the call's time, the client sends it with the later pages, and only a page with an overdue row is refused.
+
+**Cost.** In those states, a read or scan that meets an overdue record fails, where it used to answer. That includes `STALE` reads of holds at a standby whose primary is down, until its promotion.
+`ReaderProgress` and `TableScanReply` have one more varint. Below cluster version 6, or with an older Java client, only the first page of a scan is checked, and no read waits for a pin.
+
+**Not covered.** A read with a bare `atPosition` returns the state at that position, with whatever a pin or full disks kept there. It carries no time of a call. Waiting in the first read instead would delay every HTTP read behind any slow holder.
+
+**Tests.** `StoppedLogTimeScenarioTest`, and `returnsNoPinnedHoldAfterItsExpiryTime` and the two tests after it in `GatewayExpiryScenarioTest`. `PunctualityOracle` no longer exempts pins and full disks.
+Three tests that asserted the former answer now assert the refusal. The model has the search `rule13_scan_ignores_pin`.

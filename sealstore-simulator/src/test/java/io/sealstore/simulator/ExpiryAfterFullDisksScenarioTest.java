@@ -2,6 +2,7 @@ package io.sealstore.simulator;
 
 import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
@@ -100,7 +101,7 @@ class ExpiryAfterFullDisksScenarioTest {
     cluster.runFor(Duration.ofSeconds(2));
     delay.complete(true);
 
-    assertThat(cluster.waitForResult(purchase).retries()).hasSize(1);
+    assertThatThrownBy(() -> cluster.waitForResult(purchase)).hasMessageContaining("DISK_FULL");
     assertThat(hasRecord(TICKET)).as("isPurchased").isFalse();
   }
 

@@ -11,8 +11,10 @@ import io.sealstore.client.AsyncReservation;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.Change;
 import io.sealstore.client.ChangePage;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -103,10 +105,58 @@ class GatewayExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "expired-record-readable: a pin keeps it",
-      withExceptions = AssertionError.class)
   void returnsNoPinnedHoldAfterItsExpiryTime() {
+    pinHoldUntilOverdue();
+
+    assertThat(hasRecord(HOLD)).isFalse();
+  }
+
+  @Test
+  void returnsNoOverduePinnedHoldInLaterReadOfAttempt() {
+    pinHoldUntilOverdue();
+
+    var result =
+        cluster.waitForResult(
+            client.runReadOnly(view -> view.get(TICKET).thenCompose(_ -> view.get(HOLD))));
+
+    assertThat(result.value()).isEmpty();
+    assertThat(result.retries()).hasSize(1);
+  }
+
+  @Test
+  void returnsNoOverduePinnedHoldInTableScan() {
+    pinHoldUntilOverdue();
+    List<VersionedRecord> records = new ArrayList<>();
+
+    cluster.waitForResult(
+        client.scanTable(
+            DEFAULT, "hold", page -> CompletableFuture.completedFuture(records.addAll(page))));
+
+    assertThat(records).isEmpty();
+  }
+
+  @Test
+  void namesConditionThatLosesLastAttemptToExpiry() {
+    cluster.waitForResult(
+        client.commitConditionally(
+            DEFAULT, List.of(), writes -> writes.put(TICKET, VALUE, Duration.ofHours(1))));
+    putHold();
+    pinHold();
+    cluster.runFor(DELAY);
+
+    // The pin of another keeps the hold present, so a second comparison finds no mismatch.
+    var purchase =
+        client.commitConditionally(
+            DEFAULT.withMaxAttemptCount(1),
+            List.of(Precondition.ofPresence(TICKET), Precondition.ofPresence(HOLD)),
+            writes -> writes.put(Key.of("order", "1"), VALUE));
+
+    var failure = (NotAppliedException) cluster.waitForResult(purchase.handle((_, error) -> error));
+    assertThat(failure).hasMessageContaining("CONFLICT").hasMessageContaining("has expired");
+    assertThat(failure.getKey()).contains(HOLD);
+  }
+
+  private void pinHoldUntilOverdue() {
     putHold();
     Instant expiryTime =
         cluster
@@ -120,8 +170,6 @@ class GatewayExpiryScenarioTest {
             expiryTime.toEpochMilli() - cluster.getSimulation().getWallClockMillis() - 100));
     pinHold();
     cluster.runFor(Duration.ofMillis(1300));
-
-    assertThat(hasRecord(HOLD)).isFalse();
   }
 
   @Test

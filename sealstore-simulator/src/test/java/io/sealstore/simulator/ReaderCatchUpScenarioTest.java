@@ -157,7 +157,7 @@ class ReaderCatchUpScenarioTest extends OverdueHoldFixture {
   }
 
   @Test
-  void answersSecondReadOfSingleAttemptWhileDisksRefuseDeletes() {
+  void refusesOverdueHoldInSecondReadWhileDisksRefuseDeletes() {
     expiryMessages.releaseMessages();
     commitWrites(writes -> writes.put(HOLD, new byte[1], Duration.ofSeconds(1)));
     cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
@@ -165,8 +165,9 @@ class ReaderCatchUpScenarioTest extends OverdueHoldFixture {
 
     AsyncTransaction transaction = client.beginTransaction(TransactionOptions.DEFAULT);
 
-    assertThat(cluster.waitForResult(readHoldAfterTicket(transaction, /* isScanned= */ false)))
-        .isTrue();
+    assertThatThrownBy(
+            () -> cluster.waitForResult(readHoldAfterTicket(transaction, /* isScanned= */ false)))
+        .hasMessageContaining("DISK_FULL");
   }
 
   /** The first attempt writes the hold without reading it, so its conflict prefetches the hold. */

@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Rule 13: a stale read returns an overdue record only while its gateway cannot reach the log. */
+/** Rule 13: not even a stale read returns an overdue record. */
 class StaleExpiryScenarioTest {
   private static final Key HOLD = Key.of("hold", "1");
   private static final Duration OUTAGE = Duration.ofSeconds(4);
@@ -76,12 +77,12 @@ class StaleExpiryScenarioTest {
   }
 
   @Test
-  void servesTableScanWhileGatewayIsCutOff() {
+  void refusesScanOfOverdueRecordWhileGatewayIsCutOff() {
     var _ = cluster.getNetwork().blockLinks(LOG_IDS, List.of("gateway"));
     cluster.runFor(OUTAGE);
 
-    cluster.waitForResult(startScan());
-    assertThat(scannedKeys).containsExactly(HOLD);
+    assertThatThrownBy(() -> cluster.waitForResult(startScan())).hasMessageContaining("overdue");
+    assertThat(scannedKeys).isEmpty();
   }
 
   /** The tracked first read takes no barrier. */

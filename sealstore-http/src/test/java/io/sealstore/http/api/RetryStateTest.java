@@ -118,6 +118,21 @@ class RetryStateTest {
         .hasMessageContaining("table=hold");
   }
 
+  @Test
+  void keepsTimeOfSnapshotInCursorOfTableScan() {
+    for (Snapshot snapshot : List.of(SNAPSHOT, Snapshot.ofHistory(7, SNAPSHOT.position()))) {
+      String text =
+          new TableScanToken(snapshot, new TableCursor(1, 2, new byte[] {3})).formatText("seat");
+
+      TableScanToken parsed = TableScanToken.parseText(text, "seat");
+
+      assertThat(parsed.snapshot()).isEqualTo(snapshot);
+      assertThat(parsed.cursor())
+          .usingRecursiveComparison()
+          .isEqualTo(new TableCursor(1, 2, new byte[] {3}));
+    }
+  }
+
   private Retry loseAttempt(int attemptMillis, Reason reason) {
     return loseAttempt(attemptMillis, new NotAppliedException(reason, KEY, ""));
   }

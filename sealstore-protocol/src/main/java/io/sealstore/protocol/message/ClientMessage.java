@@ -406,10 +406,18 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** The shard is complete when {@code resumeToken} is empty. {@code rows} may be empty before. */
+  /**
+   * The shard is complete when {@code resumeToken} is empty. {@code rows} may be empty before. If
+   * the snapshot may have overdue records, the selectors of later pages get {@code passedMillis}.
+   */
   @WireId(13)
   record TableScanReply(
-      long requestId, long snapshot, int shardCount, List<TableRow> rows, byte[] resumeToken)
+      long requestId,
+      long snapshot,
+      int shardCount,
+      List<TableRow> rows,
+      byte[] resumeToken,
+      @Since(value = 6, isIgnorable = true) @Varint long passedMillis)
       implements ClientMessage {}
 
   /**

@@ -3,6 +3,7 @@ package io.sealstore.protocol.message;
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.Since;
+import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
@@ -46,6 +47,7 @@ public sealed interface ReaderMessage extends Message {
    * expires before then, and while a purge is outstanding it is at most the log time (rule 13).
    * While {@code isLoading}, a read may wait for the reader's disk. Gateways refuse {@code
    * slowdownPercent} of the puts into the buckets as an overload, until a checkpoint frees memory.
+   * The oldest pin began {@code pinAgeMillis} before the log time.
    */
   @WireId(44)
   record ReaderProgress(
@@ -56,9 +58,10 @@ public sealed interface ReaderMessage extends Message {
       long logTimeMillis,
       long dueMillis,
       boolean isLoading,
-      @Since(value = 6, isIgnorable = true) int slowdownPercent)
+      @Since(value = 6, isIgnorable = true) int slowdownPercent,
+      @Since(value = 6, isIgnorable = true) @Varint long pinAgeMillis)
       implements ReaderMessage {
-    /** Without a slowdown. */
+    /** Without the fields of version 6. */
     public ReaderProgress(
         long snapshot,
         boolean isServing,
@@ -67,7 +70,7 @@ public sealed interface ReaderMessage extends Message {
         long logTimeMillis,
         long dueMillis,
         boolean isLoading) {
-      this(snapshot, isServing, isMemoryFull, buckets, logTimeMillis, dueMillis, isLoading, 0);
+      this(snapshot, isServing, isMemoryFull, buckets, logTimeMillis, dueMillis, isLoading, 0, 0);
     }
   }
 

@@ -71,6 +71,11 @@ public record LogTime(long millis, List<Reset> resets, List<Pin> pins) {
     return endMillis;
   }
 
+  /** Returns the age of the oldest pin, or 0. */
+  public long getPinAgeMillis() {
+    return pins.isEmpty() ? 0 : millis - (getPinEndMillis() - Pin.DURATION_MILLIS);
+  }
+
   /** Returns the position of the last reset, or 0. */
   public long getResetPosition() {
     return resets.isEmpty() ? 0 : resets.get(resets.size() - 1).position();

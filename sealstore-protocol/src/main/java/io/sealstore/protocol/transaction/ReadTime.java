@@ -2,6 +2,8 @@ package io.sealstore.protocol.transaction;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sealstore.protocol.codec.Since;
+import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.runtime.Timing;
 
 /**
@@ -14,14 +16,26 @@ import io.sealstore.protocol.runtime.Timing;
  *     Validity#NEVER}
  * @param validUntilMillis the same, without the records that the selector's reservation has pinned
  * @param hasUnpurgedRecord whether a record is absent because it has expired, but is still stored
+ * @param firstExpiringHash the {@link Condition#getCauseHash} of the condition whose record has
+ *     {@code earliestExpiryMillis}, or 0
  */
 public record ReadTime(
     long passedMillis,
     long logTimeMillis,
     long earliestExpiryMillis,
     long validUntilMillis,
-    boolean hasUnpurgedRecord) {
+    boolean hasUnpurgedRecord,
+    @Since(value = 6, isIgnorable = true) @Varint long firstExpiringHash) {
   public static final ReadTime NONE = new ReadTime(0, 0, Validity.NEVER, Validity.NEVER, false);
+
+  public ReadTime(
+      long passedMillis,
+      long logTimeMillis,
+      long earliestExpiryMillis,
+      long validUntilMillis,
+      boolean hasUnpurgedRecord) {
+    this(passedMillis, logTimeMillis, earliestExpiryMillis, validUntilMillis, hasUnpurgedRecord, 0);
+  }
 
   /** Returns the latest expiry time that is overdue once {@code passedMillis} has passed. */
   public static long computeOverdueMillis(long passedMillis) {
@@ -41,7 +55,22 @@ public record ReadTime(
 
   public ReadTime withPassedMillis(long newPassedMillis) {
     return new ReadTime(
-        newPassedMillis, logTimeMillis, earliestExpiryMillis, validUntilMillis, hasUnpurgedRecord);
+        newPassedMillis,
+        logTimeMillis,
+        earliestExpiryMillis,
+        validUntilMillis,
+        hasUnpurgedRecord,
+        firstExpiringHash);
+  }
+
+  public ReadTime withFirstExpiringHash(long causeHash) {
+    return new ReadTime(
+        passedMillis,
+        logTimeMillis,
+        earliestExpiryMillis,
+        validUntilMillis,
+        hasUnpurgedRecord,
+        causeHash);
   }
 
   /** Combines the parts of a read that two shards have served at one snapshot. */
@@ -51,7 +80,8 @@ public record ReadTime(
         Math.max(logTimeMillis, other.logTimeMillis),
         Math.min(earliestExpiryMillis, other.earliestExpiryMillis),
         Math.min(validUntilMillis, other.validUntilMillis),
-        hasUnpurgedRecord || other.hasUnpurgedRecord);
+        hasUnpurgedRecord || other.hasUnpurgedRecord,
+        (earliestExpiryMillis <= other.earliestExpiryMillis ? this : other).firstExpiringHash);
   }
 
   /**

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -205,13 +204,6 @@ public final class StateModel {
   boolean purgeRecord(Key key, long position) {
     lastPurgesByKeyHash.put(key.getHash(), position);
     return unpurgedExpiryTimes.remove(key) != null;
-  }
-
-  /** Returns whether the put at {@code version} has outlasted the log time of its expiry. */
-  public boolean wasKeptByPin(Key key, long version) {
-    Long endPosition = Objects.requireNonNull(versionsByKey.get(key)).higherKey(version);
-    long lastMillis = endPosition == null ? time.getMillis() : time.getMillis(endPosition - 1);
-    return getValue(key, version).expiryMillis() <= lastMillis;
   }
 
   /** Returns whether the record of {@code key} has expired, and the feed has yet to report it. */

@@ -21,11 +21,10 @@ final class PunctualityOracle {
     this.verdicts = cluster.getVerdictOracle();
   }
 
-  /** Only a stale read, a wrong clock, a full disk and a pin may make an expiry later. */
+  /** Only a wrong clock may make an expiry later. For a stale read, that includes a gateway's. */
   void checkReads(Operation operation, long startMillis) {
     if (operation.allowsStaleReads
-        || !verdicts.getClockOracle().hasOnlyRightReadingsSince(startMillis)
-        || cluster.getNodes().stream().anyMatch(node -> node.getDirectory().hasHadSpaceLimit())) {
+        || !verdicts.getClockOracle().hasOnlyRightReadingsSince(startMillis)) {
       return;
     }
     Instant overdueTime = Instant.ofEpochMilli(startMillis - MAX_DELAY_MILLIS);
@@ -33,7 +32,6 @@ final class PunctualityOracle {
         requireNonNull(operation.lastAttempt).observations.stream()
             .flatMap(observation -> observation.records().stream())
             .filter(record -> record.expiryTime().filter(overdueTime::isAfter).isPresent())
-            .filter(record -> !verdicts.getModel().wasKeptByPin(record.key(), record.version()))
             .toList();
     EXPIRY.check(
         overdueRecords.isEmpty(),

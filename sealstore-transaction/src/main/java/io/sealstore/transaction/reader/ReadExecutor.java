@@ -293,7 +293,8 @@ final class ReadExecutor {
     if (resumeToken.length == 0 && endBucket < requested.to()) {
       resumeToken = RecordCursor.createResumeToken(endBucket); // Possibly on another reader.
     }
-    return new TableScanReply(request.requestId(), snapshot, shardCount, page.rows, resumeToken);
+    return new TableScanReply(
+        request.requestId(), snapshot, shardCount, page.rows, resumeToken, /* passedMillis= */ 0);
   }
 
   private final class TablePage implements RecordVisitor {

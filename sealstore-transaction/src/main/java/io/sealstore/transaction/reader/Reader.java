@@ -154,6 +154,7 @@ public final class Reader {
     long snapshot = state.getAppliedSnapshot();
     boolean isAvailable = isServing && !context.health().isStopping;
     long logTimeMillis = state.getReplayer().getLogTime().millis();
+    long pinAgeMillis = state.getReplayer().getLogTime().getPinAgeMillis();
     boolean isLoaded = state.isLoaded();
     // A record that is not loaded may have any expiry time.
     long purgeDueMillis =
@@ -176,7 +177,8 @@ public final class Reader {
                   logTimeMillis,
                   dueMillis,
                   /* isLoading= */ !isLoaded,
-                  state.hasServed() ? checkpoints.computeSlowdownPercent() : 0));
+                  state.hasServed() ? checkpoints.computeSlowdownPercent() : 0,
+                  pinAgeMillis));
         });
   }
 

@@ -29,6 +29,7 @@ public final class ConditionCheck {
   private final long pinId;
   private @Nullable SnapshotView view;
   private int conditionIndex;
+  private long firstExpiringHash;
   private int remainingValueBytes = Mismatch.MAX_VALUE_BYTES;
 
   /** The first unchecked sort key of the current range, or null at its start. */
@@ -51,7 +52,7 @@ public final class ConditionCheck {
 
   /** Describes the records that have been compared so far. */
   public ReadTime getReadTime() {
-    return getView().getReadTime();
+    return getView().getReadTime().withFirstExpiringHash(firstExpiringHash);
   }
 
   /**
@@ -79,10 +80,14 @@ public final class ConditionCheck {
     long endStepCount = cost.getStepCount() + stepCount;
     while (conditionIndex < endIndex && cost.getStepCount() < endStepCount) {
       Condition condition = conditions.get(conditionIndex);
+      long earliestExpiryMillis = view.getEarliestExpiryMillis();
       if (condition.isOnRange()) {
         compareRange(store, condition, endStepCount);
       } else {
         compareKey(store, condition);
+      }
+      if (getView().getEarliestExpiryMillis() < earliestExpiryMillis) {
+        firstExpiringHash = condition.getCauseHash();
       }
       conditionIndex += resumeSortKey == null ? 1 : 0;
     }

@@ -42,6 +42,10 @@ public final class SnapshotView {
     return snapshot;
   }
 
+  long getEarliestExpiryMillis() {
+    return earliestExpiryMillis;
+  }
+
   /** Describes all reads of this view so far. */
   public ReadTime getReadTime() {
     return new ReadTime(

@@ -255,7 +255,8 @@ class ExpiryModelTest {
 
     assertThat(mismatches).as(condition::toString).hasSize(isSatisfied ? 0 : 1);
     if (isSatisfied || !condition.isOnRange()) {
-      assertThat(check.getReadTime()).isEqualTo(computeReadTime(keys, snapshot, pinId));
+      assertThat(check.getReadTime().withFirstExpiringHash(0))
+          .isEqualTo(computeReadTime(keys, snapshot, pinId));
     }
   }
 

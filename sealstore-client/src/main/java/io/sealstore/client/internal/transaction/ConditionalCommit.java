@@ -68,6 +68,7 @@ final class ConditionalCommit implements Commit.Listener {
   private final List<Retry> retries = new ArrayList<>();
   private Retry.Cause lastCause = Retry.Cause.CONFLICT;
   private long lastCauseHash;
+  private boolean hasLostToExpiry;
   private ReadTime lastTime = ReadTime.NONE;
 
   /** Whether the preconditions are the reads of an attempt that the caller can run again. */
@@ -234,7 +235,8 @@ final class ConditionalCommit implements Commit.Listener {
       case OUT_OF_BOUNDS, MEMORY_FULL ->
           handleFailure(Commit.createCounterFailure(writes, outcome));
       default -> {
-        lastCauseHash = outcome.causeHash();
+        hasLostToExpiry = outcome.isExpired();
+        lastCauseHash = hasLostToExpiry ? lastTime.firstExpiringHash() : outcome.causeHash();
         lastCause =
             outcome.verdict() == Verdict.CONFLICT
                 ? Retry.Cause.CONFLICT
@@ -571,9 +573,11 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   private void failWithConflict() {
-    handleFailure(
-        new NotAppliedException(
-            Reason.CONFLICT, findConflictKey(), "a concurrent write followed the comparison"));
+    String detail =
+        hasLostToExpiry
+            ? "a compared record has expired"
+            : "a concurrent write followed the comparison";
+    handleFailure(new NotAppliedException(Reason.CONFLICT, findConflictKey(), detail));
   }
 
   private @Nullable Key findConflictKey() {

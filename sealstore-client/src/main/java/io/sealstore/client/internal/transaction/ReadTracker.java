@@ -58,8 +58,9 @@ final class ReadTracker {
   }
 
   /**
-   * Notes a record that a reply with {@code time} has returned. Only full disks let an overdue one
-   * through, and nothing may commit on that, even if its read is not tracked.
+   * Notes a record that a reply with {@code time} has returned. A gateway of an earlier version
+   * lets an overdue one through on full disks, and nothing may commit on that, even if its read is
+   * not tracked.
    */
   void addExpiry(Key key, long expiryMillis, ReadTime time, boolean isTracked) {
     if (expiryMillis != Mutation.NO_EXPIRY && !isTracked) {

@@ -10,6 +10,7 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,10 @@ final class TablePageRead extends SingleRequest<Result<TablePage>> {
     return new TableScanRequest(
         requestId,
         priority,
-        addRefusedTime(policy.createSelector()),
+        addRefusedTime(
+            policy
+                .createSelector()
+                .withAttempt(policy.getPassedMillis(), Contention.NO_RESERVATION)),
         table,
         cursor.shard(),
         cursor.shardCount(),
@@ -60,10 +64,14 @@ final class TablePageRead extends SingleRequest<Result<TablePage>> {
                     row.version(),
                     Mutation.toExpiryTime(row.expiryMillis())))
             .toList();
+    long logId = session.environment.getLogId();
+    var position = new Position(reply.snapshot());
     result.complete(
         new Result<>(
             new TablePage(records, findNextCursor(reply)),
-            Snapshot.ofHistory(session.environment.getLogId(), new Position(reply.snapshot()))));
+            reply.passedMillis() == 0
+                ? Snapshot.ofHistory(logId, position)
+                : new Snapshot(logId, position, reply.passedMillis())));
   }
 
   @Override

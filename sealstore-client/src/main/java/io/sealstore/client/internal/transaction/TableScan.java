@@ -14,6 +14,7 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.util.ArrayDeque;
@@ -44,6 +45,7 @@ final class TableScan {
   private CompletableFuture<?> lastDelivery = CompletableFuture.completedFuture(true);
 
   private long snapshot = NO_POSITION;
+  private long passedMillis;
   private long logId = LogIds.NONE;
   private int shardCount;
   private int activePageCount;
@@ -86,6 +88,7 @@ final class TableScan {
   private void handlePage(Cursor cursor, TableScanReply reply) {
     if (snapshot == NO_POSITION) {
       snapshot = reply.snapshot();
+      passedMillis = reply.passedMillis();
       logId = session.environment.getLogId();
       snapshotPolicy.acceptSnapshot(snapshot, /* replyPassedMillis= */ 0);
       shardCount = reply.shardCount();
@@ -169,7 +172,8 @@ final class TableScan {
       SnapshotSelector selector =
           snapshot == NO_POSITION
               ? addRefusedTime(snapshotPolicy.createSelector())
-              : SnapshotSelector.ofExact(snapshot);
+              : SnapshotSelector.ofExact(snapshot)
+                  .withAttempt(passedMillis, Contention.NO_RESERVATION);
       return new TableScanRequest(
           requestId, priority, selector, table, shard, shardCount, resumeToken);
     }

@@ -237,7 +237,8 @@ class ScanTest {
     assertThat(request.shard()).isEqualTo(expectedShard);
     assertThat(request.resumeToken()).isEqualTo(encodeText(expectedToken));
     cluster.sendReply(
-        new TableScanReply(request.requestId(), SNAPSHOT, 2, List.of(rows), encodeText(nextToken)));
+        new TableScanReply(
+            request.requestId(), SNAPSHOT, 2, List.of(rows), encodeText(nextToken), 0));
     return request;
   }
 }

@@ -47,7 +47,7 @@ class UnfinishedStageTest {
     long requestId = cluster.receiveRequest(TableScanRequest.class).requestId();
     cluster.sendReply(
         new TableScanReply(
-            requestId, SNAPSHOT, 1, List.of(new TableRow(SEAT, 1, new byte[0])), new byte[0]));
+            requestId, SNAPSHOT, 1, List.of(new TableRow(SEAT, 1, new byte[0])), new byte[0], 0));
 
     checkEnd(result, reason);
   }

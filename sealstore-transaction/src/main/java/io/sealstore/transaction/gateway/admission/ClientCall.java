@@ -196,7 +196,12 @@ public final class ClientCall implements Consumer<ClientMessage> {
                   scan.time());
           case TableScanReply page ->
               new TableScanReply(
-                  requestId, page.snapshot(), page.shardCount(), page.rows(), page.resumeToken());
+                  requestId,
+                  page.snapshot(),
+                  page.shardCount(),
+                  page.rows(),
+                  page.resumeToken(),
+                  page.passedMillis());
           case ChangeReply page ->
               new ChangeReply(
                   requestId,

@@ -64,6 +64,15 @@ public final class BarrierClock {
     return barrier.hasRoundWithin(Timing.MAX_LAG_NANOS) ? getPassedMillis() : 0;
   }
 
+  /**
+   * Extends the last round by the monotonic clock. The result may not have passed, so it can only
+   * delay or refuse a read.
+   */
+  long estimatePassedMillis() {
+    long ageMillis = NANOSECONDS.toMillis(environment.getEventNanoTime() - roundEndNanos);
+    return Math.max(getPassedMillis(), roundTime.passedMillis() + ageMillis);
+  }
+
   /** Returns true after a long pause of this process, until a later round has finished. */
   public boolean hasPaused() {
     return roundStartNanos < pauseEndNanos || isCheckLate();

@@ -13,6 +13,7 @@ import io.sealstore.protocol.runtime.DetectionTiming;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.FilterFormat;
@@ -42,7 +43,16 @@ public final class LogTicker {
       (int) (GRANT_TIMEOUT_NANOS / OVERLAP_DELAY_NANOS);
 
   private static final Refusal DISK_FULL =
-      new Refusal(0, Refusal.Reason.DISK_FULL, "log time cannot advance while the disks are full");
+      new Refusal(
+          0,
+          Refusal.Reason.DISK_FULL,
+          "a record is overdue, and the disks are too full to expire it");
+
+  private static final Refusal STANDBY_LAG =
+      new Refusal(
+          0,
+          Refusal.Reason.UNAVAILABLE,
+          "a record is overdue, and the standby has not copied its expiry");
   private static final Refusal TIMEOUT =
       new Refusal(
           0,
@@ -50,7 +60,11 @@ public final class LogTicker {
           "a record is overdue, and the gateway cannot append to the log to expire it");
 
   private record Waiter(
-      long timeMillis, long arrivalNanos, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {}
+      long timeMillis,
+      boolean awaitsPins,
+      long arrivalNanos,
+      LongConsumer onAdvance,
+      Consumer<Refusal> onRefusal) {}
 
   private final NodeContext context;
   private final Environment environment;
@@ -92,7 +106,28 @@ public final class LogTicker {
    * else the time of a round that begins after this call.
    */
   void advanceLogTime(long timeMillis, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {
-    var waiter = new Waiter(timeMillis, environment.getNanoTime(), onAdvance, onRefusal);
+    addWaiter(new Waiter(timeMillis, false, environment.getNanoTime(), onAdvance, onRefusal));
+  }
+
+  /** As {@link #advanceLogTime}, and no pin of the snapshot precedes {@code timeMillis}. */
+  void expireAllRecords(long timeMillis, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {
+    addWaiter(new Waiter(timeMillis, true, environment.getNanoTime(), onAdvance, onRefusal));
+  }
+
+  /** Returns whether {@code refusal} has ended a wait because this gateway may not append. */
+  static boolean isAppendRefused(Refusal refusal) {
+    return refusal.equals(DISK_FULL) || refusal.equals(STANDBY_LAG);
+  }
+
+  /** Returns the refusal of a read whose overdue record cannot be expired now. */
+  Refusal getOverdueRefusal() {
+    if (canAppend()) {
+      return TIMEOUT;
+    }
+    return context.isPrimary() ? DISK_FULL : STANDBY_LAG;
+  }
+
+  private void addWaiter(Waiter waiter) {
     if (isWaitOver(waiter)) {
       finishWait(waiter);
     } else {
@@ -106,10 +141,18 @@ public final class LogTicker {
   }
 
   private boolean isWaitOver(Waiter waiter) {
-    return readers.getLogTimeMillis() >= waiter.timeMillis() || !canAppend() || hasTimedOut(waiter);
+    return hasReachedTime(waiter) || !canAppend() || hasTimedOut(waiter);
   }
 
-  /** A standby appends nothing, so its reads too return an overdue record. */
+  /** Only a reader's report shows the pins. The clocks may have been set back during the wait. */
+  private boolean hasReachedTime(Waiter waiter) {
+    return waiter.awaitsPins()
+        ? readers.getExpiredMillis()
+            >= Math.min(
+                waiter.timeMillis(), ReadTime.computeOverdueMillis(clock.estimatePassedMillis()))
+        : readers.getLogTimeMillis() >= waiter.timeMillis();
+  }
+
   private boolean canAppend() {
     return diskPressure.acceptsDeletes() && context.isPrimary();
   }
@@ -119,10 +162,10 @@ public final class LogTicker {
   }
 
   private void finishWait(Waiter waiter) {
-    if (readers.getLogTimeMillis() >= waiter.timeMillis()) {
+    if (hasReachedTime(waiter)) {
       waiter.onAdvance().accept(readers.getNewestSnapshot());
     } else {
-      waiter.onRefusal().accept(hasTimedOut(waiter) ? TIMEOUT : DISK_FULL);
+      waiter.onRefusal().accept(getOverdueRefusal());
     }
   }
 
@@ -169,8 +212,9 @@ public final class LogTicker {
     endedTicks.forEach(appender::completeAppend);
     endedTicks.clear();
     removeWaiters(waiter ->
-            waiter.timeMillis() <= tick.passedMillis
-                || waiter.arrivalNanos() < tick.roundStartNanos)
+            !waiter.awaitsPins()
+                && (waiter.timeMillis() <= tick.passedMillis
+                    || waiter.arrivalNanos() < tick.roundStartNanos))
         .forEach(waiter -> waiter.onAdvance().accept(snapshot));
   }
 

@@ -11,7 +11,6 @@ import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.ReaderMessage.ShardRefresh;
-import io.sealstore.protocol.message.ReaderMessage.ShardTableScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Condition;
@@ -49,6 +48,9 @@ public final class ReadRouter {
 
   /** A validation is one step of its reader, so a larger one runs as a refresh, in pages. */
   private static final int MAX_VALIDATED_READ_COUNT = 2048;
+
+  /** For the reads of a pin, whose end only replay knows. */
+  private static final long UNKNOWN_DUE_MILLIS = 0;
 
   private final ReadContext context;
   private final ReaderPool readers;
@@ -101,45 +103,14 @@ public final class ReadRouter {
     new PartitionScan(context, sessionId, scan, onReply).startRead();
   }
 
-  /** Later pages must use the first one's snapshot, so any tick precedes that. */
   public void routeTableScan(
       long sessionId, TableScanRequest scan, Consumer<ClientMessage> onReply) {
-    SnapshotSelector selector = scan.selector();
-    long callMillis = selector.passedMillis();
-    LongConsumer action =
-        snapshot -> scanTable(sessionId, scan, selector.toAtLeast(snapshot), onReply);
-    if (selector.mode() == Mode.FRESH) {
-      awaitBarrier(
-          onReply,
-          snapshot ->
-              awaitAllExpiries(snapshot, context.limitToRound(callMillis), onReply, action));
-    } else if (selector.mode() == Mode.AT_LEAST && context.clock().getRecentPassedMillis() > 0) {
-      awaitAllExpiries(0, context.limitToRound(callMillis), onReply, action);
+    var read = new TableRead(context, sessionId, scan, onReply);
+    if (scan.selector().mode() == Mode.FRESH) {
+      awaitBarrier(onReply, read::startAfterBarrier);
     } else {
-      scanTable(sessionId, scan, selector, onReply);
+      read.startWithoutBarrier();
     }
-  }
-
-  private void scanTable(
-      long sessionId,
-      TableScanRequest scan,
-      SnapshotSelector selector,
-      Consumer<ClientMessage> onReply) {
-    long id = environment.createRequestId();
-    var request =
-        new TableScanRequest(
-            id,
-            scan.priority(),
-            selector,
-            scan.table(),
-            scan.shard(),
-            scan.shardCount(),
-            scan.resumeToken());
-    calls.startCall(
-        readers.getShard(scan.getNextBucket()),
-        id,
-        new ShardTableScan(sessionId, request),
-        onReply);
   }
 
   /**
@@ -156,7 +127,7 @@ public final class ReadRouter {
             : 0;
     awaitFreshSnapshot(
         callMillis,
-        validity.pinId() == Validity.NO_PIN ? validity.validUntilMillis() : 0,
+        validity.pinId() == Validity.NO_PIN ? validity.validUntilMillis() : UNKNOWN_DUE_MILLIS,
         onReply,
         barrierSnapshot -> {
           if (validation.reads().getCount() > MAX_VALIDATED_READ_COUNT) {
@@ -236,16 +207,6 @@ public final class ReadRouter {
             });
   }
 
-  /**
-   * Passes {@code action} a snapshot from {@code minSnapshot} on in which no shard has an overdue
-   * record. The readers' reports say nothing about a snapshot before them.
-   */
-  private void awaitAllExpiries(
-      long minSnapshot, long passedMillis, Consumer<ClientMessage> onRefusal, LongConsumer action) {
-    long snapshot = Math.max(minSnapshot, readers.getNewestSnapshot());
-    awaitExpiry(snapshot, readers.getDueMillisAt(snapshot), passedMillis, onRefusal, action);
-  }
-
   /** Passes {@code action} the {@code snapshot}, or one after a tick if its record is overdue. */
   private void awaitExpiry(
       long snapshot,
@@ -264,7 +225,7 @@ public final class ReadRouter {
             overdueMillis,
             tickSnapshot -> action.accept(Math.max(snapshot, tickSnapshot)),
             refusal -> {
-              if (refusal.reason() == Refusal.Reason.DISK_FULL) {
+              if (dueMillis == UNKNOWN_DUE_MILLIS && LogTicker.isAppendRefused(refusal)) {
                 action.accept(snapshot);
               } else {
                 onRefusal.accept(refusal.withPassedMillis(passedMillis));

@@ -59,6 +59,7 @@ public final class ReaderPool {
   private long logTimeMillis;
 
   private long logTimeSnapshot;
+  private long pinAgeMillis;
 
   public ReaderPool(NodeContext context) {
     this.environment = context.environment();
@@ -174,6 +175,11 @@ public final class ReaderPool {
     return logTimeMillis;
   }
 
+  /** Returns the time through which all records have expired, pinned ones included. */
+  long getExpiredMillis() {
+    return logTimeMillis - pinAgeMillis;
+  }
+
   /** Returns the offset at which a reader had {@link #getLogTimeMillis}. */
   long getLogTimeOffset() {
     return Position.getOffset(logTimeSnapshot);
@@ -256,6 +262,7 @@ public final class ReaderPool {
       if (progress.isServing() && progress.snapshot() >= logTimeSnapshot) {
         logTimeSnapshot = progress.snapshot();
         logTimeMillis = progress.logTimeMillis();
+        pinAgeMillis = progress.pinAgeMillis();
       }
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read at a snapshot that follows its barrier (rule 7), and in which it meets no overdue record
- * (rule 13). If the disks refuse the tick, it returns that record, because a delayed commit may
+ * (rule 13). If the log cannot expire such a record, the read is refused: a delayed commit may
  * still depend on it.
  */
 abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
-  private static final Refusal EXPIRED =
+  static final Refusal EXPIRED =
       new Refusal(0, Refusal.Reason.SNAPSHOT_TOO_OLD, "a record of the snapshot has expired");
 
   final ReadContext context;
@@ -39,7 +39,11 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
   /** The time of the selector, until the read replaces it by one that has passed. */
   private long passedMillis;
 
+  /** For a read without a barrier or a time of its call, or else 0. No reply may carry it. */
+  private long estimatedMillis;
+
   private boolean hasAwaitedTick;
+  private boolean hasAwaitedPins;
 
   /** The id of the first call to a reader, which joins its spans with the barrier's. */
   private long tracedRequestId = Tracer.NO_ID;
@@ -67,6 +71,7 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
     }
     if (passedMillis <= 0) {
       passedMillis = context.clock().getRecentPassedMillis();
+      estimatedMillis = context.clock().estimatePassedMillis();
     }
     sendRead(selector);
   }
@@ -87,21 +92,28 @@ abstract class SnapshotRead extends ReaderCall implements ReadBarrier.Caller {
   void handleReply(ClientMessage reply) {
     ReadTime time = getTime(reply).withPassedMillis(passedMillis);
     ClientMessage result = replaceTime(reply, time);
-    if (hasAwaitedTick || !time.isOverdue(findDueMillis(reply, time))) {
+    long overdueMillis = ReadTime.computeOverdueMillis(Math.max(passedMillis, estimatedMillis));
+    if (findDueMillis(reply, time) > overdueMillis) {
       onReply.accept(result);
       return;
     }
-    hasAwaitedTick = true;
-    context
-        .ticker()
-        .advanceLogTime(
-            ReadTime.computeOverdueMillis(passedMillis),
-            this::readAfterTick,
-            refusal ->
-                onReply.accept(
-                    refusal.reason() == Refusal.Reason.DISK_FULL
-                        ? result
-                        : refusal.withPassedMillis(passedMillis)));
+    boolean hasOverdueRecord = time.validUntilMillis() <= overdueMillis;
+    Consumer<Refusal> onRefusal =
+        refusal ->
+            onReply.accept(
+                !hasOverdueRecord && LogTicker.isAppendRefused(refusal)
+                    ? result
+                    : refusal.withPassedMillis(passedMillis));
+    // Only a pin keeps a record whose expiry time log time has reached.
+    if (hasOverdueRecord && time.validUntilMillis() <= time.logTimeMillis() && !hasAwaitedPins) {
+      hasAwaitedPins = true;
+      context.ticker().expireAllRecords(overdueMillis, this::readAfterTick, onRefusal);
+    } else if (time.logTimeMillis() < overdueMillis && !hasAwaitedTick) {
+      hasAwaitedTick = true;
+      context.ticker().advanceLogTime(overdueMillis, this::readAfterTick, onRefusal);
+    } else {
+      onReply.accept(result);
+    }
   }
 
   @Override
