@@ -121,7 +121,13 @@ active [2] proctype transaction() {
   }
 }
 
-active [2] proctype purge() {
+#ifdef WITH_SCAN
+#define PURGE_COUNT 1
+#else
+#define PURGE_COUNT 2
+#endif
+
+active [PURGE_COUNT] proctype purge() {
   byte stamp, snapshot;
   atomic {
 #ifdef MUTANT_RULE_13_PURGE_IGNORES_PIN

@@ -10,7 +10,7 @@
 
 The tester proposed to refuse only within one lifetime of the start. That misses deletions, and calls that give the key another lifetime.
 
-**What remains.** A reader ignores `changedSince` below its horizon, so a second read confirms that the snapshot is readable. If the two reach replicas with different horizons, and the first has applied nothing after the last fence, the commit is still missed. So it is below wire version 5, which lacks the selector. Neither was reproduced.
+**What remains.** A reader ignores `changedSince` below its horizon, so a second read confirms that the snapshot is readable. If the two reach replicas with different horizons, and the first has applied nothing after the last fence, the commit is still missed. So it is below wire version 5, which lacks the selector. Neither was reproduced, and [both are closed](forgotten-within-lifetime.md).
 
 **Cost.** A call that a fence stops makes two more reads, and four for each earlier fence since its start. One that has outlasted a snapshot is forgotten instead of refused, even if the fence is recent.
 

@@ -13,6 +13,8 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -22,11 +24,20 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call whose key has a lifetime is still running when another call with that key ends. */
 class RunningCallScenarioTest {
+  enum Removal {
+    NO_COMMIT,
+    PURGE,
+    DELETION,
+    /** The next fence replaces the expired record. */
+    REPLACEMENT
+  }
+
   private static final Key SOLD = Key.of("sold", "event");
   private static final Key SEAT = Key.of("seat", "17");
   private static final IdempotencyKey KEY =
@@ -159,6 +170,66 @@ class RunningCallScenarioTest {
     assertThat(countSales()).isOne();
   }
 
+  /** The restarted readers serve no snapshot below their checkpoint. */
+  @ParameterizedTest
+  @EnumSource
+  void refusesCallAfterRestartOfReadersOnlyIfKeyHadNoCommit(Removal removal) {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    commitAndRemoveKey(removal, /* storedResult= */ new byte[1]);
+    refuseCall();
+    cluster.runFor(Duration.ofSeconds(1));
+    restartFromCheckpoint(cluster.getNodes(Role.READER));
+
+    Throwable failure = awaitFailure(commitLaterAttempt(firstId));
+
+    assertThat(failure)
+        .hasMessageContaining(
+            removal == Removal.NO_COMMIT ? "ALREADY_REFUSED" : "no longer know which");
+  }
+
+  /** One replica of each shard restarts. A gateway may ask either first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void returnsCommitBehindFenceAfterRestartOfOneReplica(int firstIndex) {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    commitAndRemoveKey(Removal.DELETION, /* storedResult= */ new byte[1]);
+    restartFromCheckpoint(cluster.getNodes(Role.READER).subList(firstIndex, firstIndex + 2));
+    refuseCall();
+
+    assertThat(awaitKind(commitLaterAttempt(firstId))).isEqualTo(Kind.DUPLICATE);
+  }
+
+  /** A reader does not answer a large read in its batch of cheap ones. */
+  @Test
+  void returnsCommitWithLargeResultBehindFence() {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    commitAndRemoveKey(
+        Removal.PURGE, new byte[cluster.getSpec().settings().reader().maxReplyBytes()]);
+    refuseCall();
+
+    assertThat(awaitKind(commitLaterAttempt(firstId))).isEqualTo(Kind.DUPLICATE);
+  }
+
+  /** After 70 s, the snapshot of the first id is discarded, and that of the fence is not. */
+  @ParameterizedTest
+  @EnumSource
+  void refusesLongCallOnlyIfKeyHadNoCommit(Removal removal) {
+    String firstId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    refuseCall();
+    commitAndRemoveKey(removal, /* storedResult= */ new byte[1]);
+    if (removal == Removal.REPLACEMENT) {
+      refuseCall();
+    }
+    cluster.runFor(Duration.ofSeconds(70));
+    refuseCall();
+
+    Throwable failure = awaitFailure(commitLaterAttempt(firstId));
+
+    assertThat(failure)
+        .hasMessageContaining(
+            removal == Removal.NO_COMMIT ? "ALREADY_REFUSED" : "no longer know which");
+  }
+
   @Test
   void commitsConditionallyFromOriginThatPrecedesEarlierRefusal() {
     var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
@@ -196,6 +267,42 @@ class RunningCallScenarioTest {
 
     assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, unknown.getTransactionId())))
         .contains(commit.position());
+  }
+
+  private void restartFromCheckpoint(List<SimulatedNode> readers) {
+    long offset = cluster.getLogOracle().getEndOffset();
+    cluster.getOperator().sendRequest(readers.getFirst().getId(), CheckpointRequest::new);
+    SimulatedNode replica = cluster.getNodes(Role.STORAGE).getLast();
+    cluster.pollUntil("the trim", () -> replica.getMetric("storage_trim_offset") >= offset);
+    readers.forEach(SimulatedNode::kill);
+    readers.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private void commitAndRemoveKey(Removal removal, byte[] storedResult) {
+    if (removal == Removal.NO_COMMIT) {
+      return;
+    }
+    Duration lifetime = removal == Removal.DELETION ? Duration.ofHours(1) : Duration.ofMillis(500);
+    cluster.waitForResult(
+        second.commitConditionally(
+            OPTIONS.withIdempotencyKey(KEY.withLifetime(lifetime)),
+            List.of(),
+            writes -> {
+              addSale(writes);
+              writes.setStoredResult(storedResult);
+            }));
+    if (removal == Removal.DELETION) {
+      deleteKey();
+    } else if (removal == Removal.REPLACEMENT) {
+      var _ = ExpiryFaults.holdPurges(cluster);
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private CompletableFuture<? extends TransactionResult<?>> commitLaterAttempt(String firstId) {
+    String id = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    return commitAttempt(id, firstId, Precondition.ofAbsence(SEAT));
   }
 
   private void deleteKey() {

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Rule 13: while log time stands still, only the reads of an overdue record fail. */
 @SuppressWarnings("NullAway.Init")
 class StoppedLogTimeScenarioTest {
-  private enum Fault {
+  enum Fault {
     FULL_DISKS,
     CUT_OFF_GATEWAYS,
     LAGGING_STANDBY

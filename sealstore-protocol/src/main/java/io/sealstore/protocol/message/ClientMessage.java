@@ -406,10 +406,7 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /**
-   * The shard is complete when {@code resumeToken} is empty. {@code rows} may be empty before. If
-   * the snapshot may have overdue records, the selectors of later pages get {@code passedMillis}.
-   */
+  /** An empty {@code resumeToken} ends the shard. Later pages repeat {@code passedMillis}. */
   @WireId(13)
   record TableScanReply(
       long requestId,

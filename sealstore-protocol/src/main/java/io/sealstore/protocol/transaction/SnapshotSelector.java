@@ -15,8 +15,9 @@ import io.sealstore.protocol.codec.Varint;
  *     the gateway's own. With a later time for each read, a call could meet new overdue records
  *     forever.
  * @param reservationId the reservation that the attempt holds, whose pin may cover records
- * @param changedSince 0, or an earlier snapshot. A read of keys then prefers the lowest snapshot
- *     that {@link Mode#AT_LEAST} allows and at which one of them has been written since.
+ * @param changedSince 0, or an earlier snapshot. A read of keys then prefers the lowest snapshot at
+ *     which one of them has been written since: from {@code position} on with {@link
+ *     Mode#AT_LEAST}, and up to it with {@link Mode#EXACT}.
  * @param coversAllRecords whether no record of the snapshot may be overdue, also none that this
  *     read omits. A later call that knows only the snapshot cannot check that.
  */

@@ -215,6 +215,10 @@ public final class TransactionRecord {
     return getWriteCount() == 0 && validity().pinId() != Validity.NO_PIN && hasReads();
   }
 
+  boolean hasOnlyDeletes() {
+    return writes.deleteCount == getWriteCount();
+  }
+
   public boolean isPurge() {
     return writes.expireCount > 0;
   }

@@ -3,6 +3,7 @@ package io.sealstore.protocol.transaction;
 /** The totals of a record's mutations, so that a gateway need not decode them. */
 final class WriteSummary {
   int count;
+  int deleteCount;
   int expireCount;
   long minTimeToLiveMillis = Long.MAX_VALUE;
   long keyBytes;
@@ -10,6 +11,7 @@ final class WriteSummary {
 
   void addWrite(Mutation.Kind kind, long millis, int keySize, int valueSize) {
     count++;
+    deleteCount += kind == Mutation.Kind.DELETE ? 1 : 0;
     expireCount += kind == Mutation.Kind.EXPIRE ? 1 : 0;
     if (kind == Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
       minTimeToLiveMillis = Math.min(minTimeToLiveMillis, millis);

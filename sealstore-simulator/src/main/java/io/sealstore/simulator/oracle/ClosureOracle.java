@@ -96,7 +96,11 @@ final class ClosureOracle {
   /** A gateway that closes a key reads and writes its record, or only tests its deadline. */
   @Nullable Match findMatch(RecordView record, long position) {
     List<Mutation> writes = loggedWrites.listInternalWrites(position);
-    if (writes.size() != 1 || !loggedWrites.hasOnlyInternalWrites(position)) {
+    // A closure that replaces an expired record also deletes the marker.
+    boolean hasMarker =
+        writes.size() == 2
+            && isLogged(Mutation.ofDelete(IdempotencyRecord.ABSENT_KEY), writes.getLast());
+    if (writes.size() != (hasMarker ? 2 : 1) || !loggedWrites.hasOnlyInternalWrites(position)) {
       return null;
     }
     for (Closure closure : closures) {

@@ -13,6 +13,8 @@ import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -75,7 +77,7 @@ public final class VerdictOracle {
     this.expiries = new ExpiryOracle(simulation, clocks, model, loggedWrites);
     this.closures = new ClosureOracle(simulation, loggedWrites);
     this.retention = new RetentionOracle(format);
-    commitListeners.add(retention::applyCommit);
+
     this.format = format;
     this.parts = new PartOracle(format);
     this.proposer = new Replayer(format, BucketRange.ALL, new Metrics());
@@ -355,11 +357,29 @@ public final class VerdictOracle {
         sent.counterUpdates());
   }
 
+  /** The marker of {@link KeyRemovals} is never a record, and no client has asked for it. */
+  private static TransactionRecord removeMarker(TransactionRecord record) {
+    List<Mutation> mutations = record.mutations();
+    int count = mutations.size();
+    if (count < 2 || !mutations.getLast().key().equals(IdempotencyRecord.ABSENT_KEY)) {
+      return record;
+    }
+    return new TransactionRecord(
+        record.id(),
+        record.originPosition(),
+        record.snapshot(),
+        record.reads(),
+        mutations.subList(0, count - 1),
+        record.counterUpdates());
+  }
+
   private void applyCommit(TransactionRecord transaction, long position) {
     lastCommitPosition = position;
     restoreBasePosition =
         Math.max(restoreBasePosition, -findFenceDelta(transaction.counterUpdates()).orElse(0));
-    commitListeners.forEach(listener -> listener.accept(transaction, position));
+    retention.applyCommit(transaction, position);
+    TransactionRecord unmarked = removeMarker(transaction);
+    commitListeners.forEach(listener -> listener.accept(unmarked, position));
     transaction.mutations().forEach(mutation -> expiries.applyMutation(mutation, position));
     for (CounterUpdate update : transaction.counterUpdates()) {
       long value = model.getCounter(update.key(), position) + update.delta();

@@ -13,11 +13,9 @@ import java.util.List;
 final class PunctualityOracle {
   private static final long MAX_DELAY_MILLIS = 1000;
 
-  private final SimulatedCluster cluster;
   private final VerdictOracle verdicts;
 
   PunctualityOracle(SimulatedCluster cluster) {
-    this.cluster = cluster;
     this.verdicts = cluster.getVerdictOracle();
   }
 

@@ -115,11 +115,15 @@ final class ReadExecutor {
     long snapshot = query.selectSnapshot(appliedSnapshot);
     long requestId = query.request().requestId();
     long horizon = state.getStore().getHorizon();
-    if (snapshot < horizon) {
+    long oldestSnapshot = findOldestSnapshot(query, snapshot);
+    if (oldestSnapshot < horizon) {
       return new Refusal(
           requestId,
           Refusal.Reason.SNAPSHOT_TOO_OLD,
-          "snapshot=" + new Position(snapshot) + " is below horizon=" + new Position(horizon));
+          "snapshot="
+              + new Position(oldestSnapshot)
+              + " is below horizon="
+              + new Position(horizon));
     }
     try {
       return isCheap
@@ -130,6 +134,15 @@ final class ReadExecutor {
       return new Refusal(
           requestId, Refusal.Reason.UNAVAILABLE, "the reader reloads, because " + e.getMessage());
     }
+  }
+
+  /** An exact read requires its {@code changedSince}, which another replica may still have. */
+  private static long findOldestSnapshot(ReadQuery query, long snapshot) {
+    return query.request() instanceof ReadRequest read
+            && read.selector().changedSince() > 0
+            && read.selector().mode() == SnapshotSelector.Mode.EXACT
+        ? Math.min(read.selector().changedSince(), snapshot)
+        : snapshot;
   }
 
   private @Nullable ClientMessage runCheapRequest(
@@ -154,7 +167,10 @@ final class ReadExecutor {
     for (Key key : read.keys()) {
       position = Math.min(position, view.findNextWritePosition(key));
     }
-    return Position.getSnapshotAt(Position.getOffset(Math.max(position, selector.position())));
+    if (selector.mode() != SnapshotSelector.Mode.EXACT) {
+      position = Math.max(position, selector.position());
+    }
+    return Position.getSnapshotAt(Position.getOffset(position));
   }
 
   private @Nullable ClientMessage runPage(
@@ -168,7 +184,12 @@ final class ReadExecutor {
           : new ValidateReply(query.request().requestId(), appliedSnapshot, outcome);
     }
     return switch (query.request()) {
-      case ReadRequest read -> readKeys(store, read, snapshot, query.skippedIndexes());
+      case ReadRequest read ->
+          readKeys(
+              store,
+              read,
+              read.keys().size() == 1 ? selectFirstChange(store, read, snapshot) : snapshot,
+              query.skippedIndexes());
       case CompareQuery _ -> compareConditions(store, query, snapshot, PAGE_STEP_COUNT);
       case ScanRequest scan -> scanPartition(store, scan, snapshot);
       case TableScanRequest scan -> scanTable(store, scan, snapshot, query.endBucket());

@@ -201,7 +201,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     readRecord(/* pastSelector= */ null, onReply, result::completeExceptionally);
   }
 
-  private void readRecord(
+  void readRecord(
       @Nullable SnapshotSelector pastSelector,
       Consumer<ReadReply> onReply,
       Consumer<Throwable> onFailure) {
@@ -276,11 +276,9 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
   /** Ends the call with {@code failure}. A refusal of the request closes the key first. */
   void failCall(RuntimeException failure, WriteBuffer writes) {
     if (failure instanceof KeyWrittenException write) {
-      Runnable onFence = () -> failCall(FenceCheck.createRefusal(), writes);
-      long startOffset = Position.getOffset(write.startPosition);
-      examineWrite(
-          Position.getOffset(write.position),
-          () -> examineEarlierWrites(startOffset, write.position, onFence));
+      new KeyWriteSearch(
+              session, options, deadlineNanos, this, write, result::completeExceptionally)
+          .startSearch();
       return;
     }
     if (failure instanceof OutcomeUnknownException unknown && trackedCall != null) {
@@ -301,66 +299,23 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     }
   }
 
-  /** An expired commit is the write itself, and a deleted one directly precedes it. */
-  private void examineWrite(long offset, Runnable onFence) {
-    lookUpPastOutcome(offset, () -> lookUpPastOutcome(offset - 1, onFence));
+  /** Ends the call with {@code record}, an outcome that the key had during the call. */
+  void acceptPastOutcome(VersionedValue record) {
+    acceptOutcome(record, () -> completeRepeat(record, result::complete));
   }
 
-  /** Examines each write after the entry at {@code offset}, because a fence can follow a commit. */
-  private void examineEarlierWrites(long offset, long lastPosition, Runnable onFences) {
-    long lastOffset = Position.getOffset(lastPosition);
-    LongConsumer onNextOffset =
-        nextOffset -> {
-          Runnable onFence = () -> examineEarlierWrites(nextOffset, lastPosition, onFences);
-          if (nextOffset > lastOffset) {
-            closeKey(null, this::reportUnknownWrite, this::reportFailure);
-          } else if (nextOffset == lastOffset) {
-            onFences.run();
-          } else if (nextOffset == offset) {
-            onFence.run(); // The reader has not applied a later entry yet.
-          } else {
-            examineWrite(nextOffset, onFence);
-          }
-        };
-    readPastRecord(
-        RecordLookup.selectNextWrite(offset, lastPosition),
-        // The first reply is valid only if the snapshot at offset is still readable.
-        next ->
-            readPastRecord(
-                RecordLookup.selectEntry(offset),
-                reply -> onNextOffset.accept(Position.getOffset(next.snapshot()))));
+  /** Passes the position of a fence, unless the key has an outcome or its request has ended. */
+  void fenceKey(LongConsumer onClosed) {
+    closeKeyAt(null, onClosed, this::reportFailure);
   }
 
-  /** Ends the call with the outcome that the key had after the entry at {@code offset}. */
-  private void lookUpPastOutcome(long offset, Runnable onUnused) {
-    readPastRecord(
-        RecordLookup.selectEntry(offset),
-        reply -> {
-          VersionedValue record = reply.values().get(0);
-          if (IdempotencyRecord.isOutcome(record)) {
-            acceptOutcome(record, () -> completeRepeat(record, result::complete));
-          } else {
-            onUnused.run();
-          }
-        });
+  /** Ends a call whose key is closed, and had no outcome since the call's start. */
+  void reportFence() {
+    isRefusalFinal = true;
+    reportFailure(FenceCheck.createRefusal());
   }
 
-  /** Ends the call as forgotten if the readers have discarded the selected snapshot. */
-  private void readPastRecord(SnapshotSelector selector, Consumer<ReadReply> onReply) {
-    readRecord(
-        selector,
-        onReply,
-        failure -> {
-          if (failure instanceof NotAppliedException refusal
-              && refusal.getReason() == Reason.SNAPSHOT_TOO_OLD) {
-            closeKey(null, this::reportUnknownWrite, this::reportFailure);
-          } else {
-            result.completeExceptionally(failure);
-          }
-        });
-  }
-
-  private void reportUnknownWrite() {
+  void reportUnknownWrite() {
     String detail =
         "another call with idempotencyKey="
             + key.name()
@@ -406,6 +361,13 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
       @Nullable IdempotencyRecord refusal,
       Runnable onClosed,
       Consumer<NotAppliedException> onFailure) {
+    closeKeyAt(refusal, position -> onClosed.run(), onFailure);
+  }
+
+  private void closeKeyAt(
+      @Nullable IdempotencyRecord refusal,
+      LongConsumer onClosed,
+      Consumer<NotAppliedException> onFailure) {
     sendClosure(
         refusal,
         reply -> {
@@ -416,7 +378,7 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
               || (refusal != null
                   && keyId.isOutlastedBy(reply.record())
                   && Arrays.equals(refusal.encodeValue(), reply.record().value()))) {
-            onClosed.run();
+            onClosed.accept(reply.position());
           } else {
             completeRepeat(reply.record(), result::complete);
           }

@@ -40,19 +40,18 @@ final class RecordLookup extends SingleRequest<ReadReply> {
   }
 
   /**
-   * Prefers the snapshot of the key's first write after the entry at {@code offset}. A reader that
-   * has no such write yet, or has discarded that entry's snapshot, uses its newest one.
+   * Prefers the snapshot of the key's first write after the entry at {@code offset}. A reader of an
+   * earlier version uses that of {@code endOffset}.
    */
-  static SnapshotSelector selectNextWrite(long offset, long lastWritePosition) {
-    long snapshot = Position.getSnapshotAt(offset);
+  static SnapshotSelector selectNextWrite(long offset, long endOffset) {
     return new SnapshotSelector(
-        SnapshotSelector.Mode.AT_LEAST,
-        snapshot,
-        /* preferredPosition= */ lastWritePosition,
+        SnapshotSelector.Mode.EXACT,
+        Position.getSnapshotAt(endOffset),
+        /* preferredPosition= */ 0,
         /* callerPosition= */ 0,
         PAST_MILLIS,
         Contention.NO_RESERVATION,
-        /* changedSince= */ snapshot,
+        /* changedSince= */ Position.getSnapshotAt(offset),
         /* coversAllRecords= */ false);
   }
 

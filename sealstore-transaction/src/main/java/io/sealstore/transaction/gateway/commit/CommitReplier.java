@@ -26,11 +26,16 @@ import java.util.function.Predicate;
  */
 final class CommitReplier implements PendingCommit.OutcomeHandler {
   private final ReadRouter router;
+
+  /** Lacks the marker that the gateway adds to a deletion of idempotency keys. */
+  private final TransactionRecord sentRecord;
+
   private final RetryRead retryRead;
   private final long firstChangeMinimum;
 
   CommitReplier(ReadRouter router, CommitRequest request) {
     this.router = router;
+    this.sentRecord = request.transaction();
     this.retryRead = request.retryRead();
     this.firstChangeMinimum = request.firstChangeMinimum();
   }
@@ -66,7 +71,7 @@ final class CommitReplier implements PendingCommit.OutcomeHandler {
     long[] readHashes = record.reads().keyHashes().clone();
     Arrays.sort(readHashes);
     Predicate<Key> isRead = key -> Arrays.binarySearch(readHashes, key.getHash()) >= 0;
-    List<Key> writtenKeys = record.listWrittenKeys();
+    List<Key> writtenKeys = sentRecord.listWrittenKeys();
     List<Key> readKeys = new ArrayList<>(writtenKeys);
     readKeys.removeIf(isRead.negate());
     router.routeRead(

@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.gateway.admission.AdmissionControl;
 import io.sealstore.transaction.gateway.admission.ClientCall;
@@ -116,7 +117,7 @@ public final class CommitService {
     batcher.addCommit(
         call,
         new Submission(
-            request.transaction(),
+            KeyRemovals.markDeletion(request.transaction()),
             request.isResubmission(),
             request.priority(),
             request.contention()),

@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.CloseKeyRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -72,7 +73,8 @@ final class KeyCloser {
       sendStatus(Status.CLOSED, reply.snapshot());
     } else {
       var reads = new ReadSet(new long[] {recordKey.getHash()}, List.of());
-      appendWrite(reply.snapshot(), reads, request.createMutation());
+      appendWrite(
+          reply.snapshot(), reads, KeyRemovals.markReplacement(request.createMutation(), record));
     }
   }
 
@@ -80,17 +82,17 @@ final class KeyCloser {
     storedOutcome = record;
     if (request.key().mayBeOfLaterRequest(record.expiryMillis())) {
       // Only replay knows whether the deadline has passed, also before a reset of log time.
-      appendWrite(snapshot, ReadSet.EMPTY, Mutation.ofDelete(IdempotencyRecord.ABSENT_KEY));
+      appendWrite(
+          snapshot, ReadSet.EMPTY, List.of(Mutation.ofDelete(IdempotencyRecord.ABSENT_KEY)));
     } else {
       sendStatus(Status.FOUND, snapshot);
     }
   }
 
-  private void appendWrite(long snapshot, ReadSet reads, Mutation write) {
+  private void appendWrite(long snapshot, ReadSet reads, List<Mutation> writes) {
     ReadSet limitedReads = request.key().addDeadline(reads);
     appendRecord(
-        id ->
-            new TransactionRecord(id, snapshot, snapshot, limitedReads, List.of(write), List.of()),
+        id -> new TransactionRecord(id, snapshot, snapshot, limitedReads, writes, List.of()),
         /* isResubmission= */ false);
   }
 

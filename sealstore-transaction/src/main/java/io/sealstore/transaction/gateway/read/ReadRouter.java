@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.ReaderMessage.ShardRefresh;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -141,7 +142,8 @@ public final class ReadRouter {
               new ShardValidate(sessionId, barrierSnapshot, copyValidation(id, validation)),
               reply -> {
                 if (reply instanceof ValidateReply validated
-                    && validated.outcome().verdict() == Verdict.SNAPSHOT_TOO_OLD) {
+                    && validated.outcome().verdict() == Verdict.SNAPSHOT_TOO_OLD
+                    && !KeyRemovals.isCheck(validation.reads())) {
                   routeRefresh(
                       sessionId,
                       validated.snapshot(),
