@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), whose history checker reported `FORGOTTEN_WITHIN_LIFETIME` once in 98,000 calls.
 
-**Symptom.** All readers of a shard restarted during a call whose key another call had closed. The call ended as "forgotten", although the key's lifetime had not passed. That is an unknown outcome, and no wrong answer.
+**Symptom.** All readers of a shard restarted during a call whose key another call had closed. The call ended as "forgotten", although the key's lifetime had not passed. Eviction, which also ends snapshots, had the same effect. That is an unknown outcome, and no wrong answer.
 
 **Cause.** The fix of [expired-commit-reported-as-refusal](expired-commit-reported-as-refusal.md) reads the key at snapshots since the call's start, and a restart ends those. Before, the call was refused, possibly wrongly.
 

@@ -26,3 +26,12 @@ In Python, `test_remembers_commit_until_each_overlapping_caller_has_answer` and 
 **Since 0.4.0** the mechanism is [replaced](../../decisions/request-identity.md), and these tests are no longer expected to fail.
 
 **Ended by** deadline keys and the limit of a repeat. A key with a lifetime still commits again if another client repeats it after its expiry, which is a stated limit. See [the decision](../../decisions/request-identity.md).
+
+## No fix is possible for another client's repeat
+
+A key with a lifetime has committed and expired, and a new client calls with the same name, fingerprint and writes. In one run that is a late repeat, which must not commit. In the other it is a new request, such as the next month's
+payment, which the released manual requires to commit. The cluster and the new client have the same state and messages in both, so no rule gives both answers.
+
+Remembering every key forever decides for the first run, breaks the second, and needs unbounded memory. Only a field in the request tells them apart, and the deadline is that field.
+
+**Test.** `RunningCallScenarioTest.commitsNoRepeatOfAnotherClientAfterLifetime` is expected to fail.

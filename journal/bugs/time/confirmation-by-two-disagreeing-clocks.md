@@ -16,3 +16,12 @@ Each has one wrong storage clock, and the gateway sees the same messages and loc
 So a gateway can only be late or refuse, and refusing would stop every commit with a lifetime key. `ReplicaClockScenarioTest` bounds the lateness, and has the expected failure.
 
 **Ended by** log time for the clocks of layout servers, which no longer decide expiry. It remains a stated limit for replicas: if no majority outvotes a wrong clock, expiry is late. See [the decision](../../decisions/log-time.md).
+
+## The argument, in full
+
+The runs above are equal for the whole cluster, not only for one gateway. Other hosts' clocks cannot decide: the model lets any number of them be wrong, and three hosts have no other.
+A history of the clocks cannot either: a suspension stops the monotonic clock too, so B's timers agree with its wall clock, and the message delays that it causes are allowed.
+At tolerance 0, the same two runs exist between the replica and the other hosts. Their clocks are used there only to be late instead of early.
+
+A hold that was written meanwhile keeps the error. After the correction the runs do differ, but its expiry time has been returned to clients and the feed, and it must not end earlier.
+The only alternative is to refuse every time to live while the clocks disagree, which stops the sale of seats and still leaves the existing holds late.

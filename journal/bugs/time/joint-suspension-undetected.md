@@ -44,3 +44,10 @@ Apart from the bugs that are linked above, each case needs suspensions of over 2
 No rule is on time in both of two executions with equal replies, so a fix must give up timely expiry beside one wrong clock while a layout server is down.
 
 **Ended by** log time: every time bound comes from one round of the read barrier, so no suspension needs detection, provided that at most f storage clocks of a stripe are wrong. See [the decision](../../decisions/log-time.md).
+
+## More than F fast clocks
+
+**No fix is possible.** In one run all clocks jump an hour ahead. In the other all hosts are suspended for an hour, their monotonic clocks stop, and their wall clocks are right afterwards. Every process sees the same in both.
+The second run requires that the holds expire, so they expire early in the first. With only F+1 fast clocks, the others are those that the second run leaves behind, which is within the model.
+
+**Test.** `ReplicaClockScenarioTest.keepsHoldWhileMostClocksAreAhead` is expected to fail.

@@ -61,6 +61,17 @@ class ReplicaClockScenarioTest extends ClockScenario {
     assertExpiresOnTime();
   }
 
+  @Test
+  @ExpectedToFail(value = "joint-suspension-undetected", withExceptions = AssertionError.class)
+  void keepsHoldWhileMostClocksAreAhead() {
+    startThreeHosts();
+    commitHold();
+
+    List.of("node-1", "node-2").forEach(nodeId -> setClockError(nodeId, CLOCK_ERROR));
+
+    assertExpiresOnTime();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, -1})
   void followsNoMajorityOfWrongClocksAmongThreeRunningReplicasOfFive(int sign) {

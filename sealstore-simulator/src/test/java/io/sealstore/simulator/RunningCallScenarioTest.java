@@ -231,6 +231,19 @@ class RunningCallScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "repeat-after-key-expiry: it equals a new request",
+      withExceptions = AssertionError.class)
+  void commitsNoRepeatOfAnotherClientAfterLifetime() {
+    cluster.waitForResult(sellInFunction(first, OPTIONS));
+    cluster.runFor(KEY.lifetime().plusSeconds(2));
+
+    var _ = awaitFailure(sellInFunction(second, OPTIONS));
+
+    assertThat(countSales()).isOne();
+  }
+
+  @Test
   void commitsConditionallyFromOriginThatPrecedesEarlierRefusal() {
     var _ = cluster.waitForResult(first.createTransactionId(OPTIONS));
     refuseCall();
@@ -276,7 +289,7 @@ class RunningCallScenarioTest {
     cluster.pollUntil("the trim", () -> replica.getMetric("storage_trim_offset") >= offset);
     readers.forEach(SimulatedNode::kill);
     readers.forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofMillis(500));
   }
 
   private void commitAndRemoveKey(Removal removal, byte[] storedResult) {
@@ -294,7 +307,9 @@ class RunningCallScenarioTest {
             }));
     if (removal == Removal.DELETION) {
       deleteKey();
-    } else if (removal == Removal.REPLACEMENT) {
+      return;
+    }
+    if (removal == Removal.REPLACEMENT) {
       var _ = ExpiryFaults.holdPurges(cluster);
     }
     cluster.runFor(Duration.ofSeconds(2));

@@ -17,6 +17,7 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -53,10 +55,15 @@ class StoppedLogTimeScenarioTest {
           .findFirst()
           .orElseThrow();
 
-  @AutoClose private AutoCloseable clusters;
+  private AutoCloseable clusters;
   private SimulatedCluster cluster;
   private SimulatedClient client;
   private TransactionOptions options = TransactionOptions.DEFAULT.withReadMode(ReadMode.STALE);
+
+  @AfterEach
+  void closeClusters() throws Exception {
+    clusters.close();
+  }
 
   @ParameterizedTest
   @EnumSource
@@ -94,6 +101,23 @@ class StoppedLogTimeScenarioTest {
         .hasMessageContaining("has expired");
   }
 
+  @Test
+  void delaysStaleScanUntilLateTick() {
+    startCluster();
+    MessageRule ticks = ExpiryFaults.holdTicksAndPurges(cluster);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getSimulation().schedule(Duration.ofMillis(200).toNanos(), ticks::releaseMessages);
+
+    assertThat(scanTable("hold")).isEmpty();
+  }
+
+  private void startCluster() {
+    cluster = SimulatedCluster.startCluster(1, SPEC);
+    clusters = cluster;
+    client = cluster.connectClient();
+    commitRecords(client.getApi());
+  }
+
   /** Returns the repair, once {@link #HOLD} is overdue. */
   private Runnable stopLogTime(Fault fault) {
     if (fault == Fault.LAGGING_STANDBY) {
@@ -105,10 +129,7 @@ class StoppedLogTimeScenarioTest {
       commitRecords(pair.first.connectClient().getApi());
       return awaitOverdueHold(pair.cutLink());
     }
-    cluster = SimulatedCluster.startCluster(1, SPEC);
-    clusters = cluster;
-    client = cluster.connectClient();
-    commitRecords(client.getApi());
+    startCluster();
     if (fault == Fault.FULL_DISKS) {
       options = TransactionOptions.DEFAULT;
       cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));

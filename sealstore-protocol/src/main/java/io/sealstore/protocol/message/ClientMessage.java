@@ -418,9 +418,8 @@ public sealed interface ClientMessage extends Message {
       implements ClientMessage {}
 
   /**
-   * Reads the next committed writes above {@code afterPosition} to {@code tables}, or to all tables
-   * if there are none, up to the entry at {@code lastOffset}. At the head of the log it waits for
-   * up to a second.
+   * Reads the next committed writes above {@code afterPosition} to {@code tables}, or to all
+   * without any, through {@code lastOffset}. At the head of the log it waits for up to a second.
    */
   @WireId(14)
   record ChangeRequest(

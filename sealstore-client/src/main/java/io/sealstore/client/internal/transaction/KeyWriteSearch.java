@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
@@ -15,16 +16,37 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Ends a call whose key was written since its start (rule 9). It returns a commit that the
  * snapshots around those writes show, and a refusal only with proof that all were fences.
  */
 final class KeyWriteSearch {
+  /** The steps of the call itself. */
+  interface Steps {
+    Key getRecordKey();
+
+    /** Reads the key's record at a past snapshot. */
+    void readRecord(
+        SnapshotSelector pastSelector, Consumer<ReadReply> onReply, Consumer<Throwable> onFailure);
+
+    /** Ends the call with {@code record}, an outcome that the key had during the call. */
+    void acceptPastOutcome(VersionedValue record);
+
+    /** Passes the position of a fence, unless the key has an outcome or its request has ended. */
+    void fenceKey(LongConsumer onClosed);
+
+    /** Ends a call whose key is closed, and had no outcome since the call's start. */
+    void reportFence();
+
+    void reportUnknownWrite();
+  }
+
   private final Session session;
   private final TransactionOptions options;
   private final long deadlineNanos;
-  private final KeyedCall<?> call;
+  private final Steps call;
   private final long startPosition;
   private final long lastOffset;
   private final long logId;
@@ -37,7 +59,7 @@ final class KeyWriteSearch {
       Session session,
       TransactionOptions options,
       long deadlineNanos,
-      KeyedCall<?> call,
+      Steps call,
       KeyWrittenException write,
       Consumer<Throwable> onFailure) {
     this.session = session;
@@ -148,7 +170,7 @@ final class KeyWriteSearch {
     @Override
     protected ClientMessage createMessage(long requestId) {
       return new ValidateRequest(
-          requestId, priority, startPosition, KeyRemovals.createCheck(call.recordKey));
+          requestId, priority, startPosition, KeyRemovals.createCheck(call.getRecordKey()));
     }
 
     @Override

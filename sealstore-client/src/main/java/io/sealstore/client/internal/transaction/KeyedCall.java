@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * The steps of one call that concern its idempotency key (rule 9). The call's commit reads and
  * writes the key's record. A call that commits nothing closes the key before it answers.
  */
-final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T> {
+final class KeyedCall<T extends @Nullable Object>
+    implements TrackedCall.Steps<T>, KeyWriteSearch.Steps {
   private final Session session;
   private final TransactionOptions options;
   final IdempotencyKey key;
@@ -201,7 +202,8 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     readRecord(/* pastSelector= */ null, onReply, result::completeExceptionally);
   }
 
-  void readRecord(
+  @Override
+  public void readRecord(
       @Nullable SnapshotSelector pastSelector,
       Consumer<ReadReply> onReply,
       Consumer<Throwable> onFailure) {
@@ -299,23 +301,29 @@ final class KeyedCall<T extends @Nullable Object> implements TrackedCall.Steps<T
     }
   }
 
-  /** Ends the call with {@code record}, an outcome that the key had during the call. */
-  void acceptPastOutcome(VersionedValue record) {
+  @Override
+  public Key getRecordKey() {
+    return recordKey;
+  }
+
+  @Override
+  public void acceptPastOutcome(VersionedValue record) {
     acceptOutcome(record, () -> completeRepeat(record, result::complete));
   }
 
-  /** Passes the position of a fence, unless the key has an outcome or its request has ended. */
-  void fenceKey(LongConsumer onClosed) {
+  @Override
+  public void fenceKey(LongConsumer onClosed) {
     closeKeyAt(null, onClosed, this::reportFailure);
   }
 
-  /** Ends a call whose key is closed, and had no outcome since the call's start. */
-  void reportFence() {
+  @Override
+  public void reportFence() {
     isRefusalFinal = true;
     reportFailure(FenceCheck.createRefusal());
   }
 
-  void reportUnknownWrite() {
+  @Override
+  public void reportUnknownWrite() {
     String detail =
         "another call with idempotencyKey="
             + key.name()
