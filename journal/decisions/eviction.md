@@ -28,6 +28,8 @@ The price is that a cold write needs a lookup too, and that a partition above 16
 - **Expiry** needs the earliest time of each evicted partition. A minimum per bucket was rejected: with steady expiries, every bucket would always be due.
 - **A table scan** loads buckets just ahead of itself. They are evicted first, or one scan would turn the CLOCK hand fast enough to displace the working set.
 
+[The order of eviction](eviction-order.md) has since replaced the first three rows.
+
 | Use of the limit | Action |
 |---|---|
 | 85% | Evict old partitions without a recent read |

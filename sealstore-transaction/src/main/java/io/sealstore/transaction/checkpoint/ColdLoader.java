@@ -49,7 +49,7 @@ final class ColdLoader {
     /** Returns false while eviction has to make room first. */
     boolean hasRoom();
 
-    void handleLookupEnd(int bucket);
+    void handleLookupEnd(long partitionHash);
 
     void handleScanEnd(BucketRange buckets);
 
@@ -316,7 +316,7 @@ final class ColdLoader {
           shares.getShare(use).lookupCount--;
           lookupsByHash.remove(hash);
           fetchCounts[bucket]--;
-          listener.handleLookupEnd(bucket);
+          listener.handleLookupEnd(hash);
         };
     lookupsByHash.put(
         hash,

@@ -20,6 +20,18 @@ public record EvictionSettings(
     return limitBytes / 32;
   }
 
+  /**
+   * Returns for how long a use keeps its partition at most, which is as long as a snapshot lasts.
+   */
+  long getMaxAgeNanos() {
+    return 30 * expiryLeadNanos;
+  }
+
+  /** Returns the size up to which tombstones stay for their snapshots in a nearly full memory. */
+  long getMaxTombstoneBytes() {
+    return limitBytes / 64;
+  }
+
   /** Returns the size of the partitions that may stay in a full memory for their purges. */
   long getMaxDueBytes() {
     return limitBytes / 8;

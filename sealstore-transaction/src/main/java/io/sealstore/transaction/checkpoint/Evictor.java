@@ -21,33 +21,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one state's records within the memory limit, by evicting partitions that the checkpoint
- * holds unchanged (rule 11). A CLOCK hand passes the buckets, and takes more the fuller the memory
- * is. If only dirty partitions remain, it asks for a checkpoint and slows the commits meanwhile.
+ * holds unchanged (rule 11). A hand passes the buckets, and takes more the fuller the memory is. If
+ * only dirty partitions remain, it asks for a checkpoint and slows the commits meanwhile.
  */
 final class Evictor {
-  /** What the hand evicts from a share of the cache size on. */
-  private enum Pressure {
-    NONE(0),
-    /** Partitions without a recent read, whose old versions no snapshot needs. */
-    LOW(0.85),
-    /** Also those that were read. */
-    MEDIUM(0.9),
-    /** Also those with recent inserts, and then see {@link #mayRaiseHorizon}. */
-    HIGH(0.95);
-
-    final double minShare;
-
-    Pressure(double minShare) {
-      this.minShare = minShare;
-    }
-  }
-
   /** From the limit to this share of it, puts slow down. Above it, writes stay deferred. */
   private static final double MAX_DIRTY_SHARE = 1.125;
 
@@ -90,7 +72,7 @@ final class Evictor {
   private final Listener listener;
   private final LoadShares shares;
   private final ColdLoader loader;
-  private final ReferenceBits references;
+  private final EvictionOrder order;
   private final OnDemandTimer stepTimer;
   private final OnDemandTimer flushTimer;
   private final Metrics.Counter evictionCounter;
@@ -132,6 +114,7 @@ final class Evictor {
   /** Whether the data exceeds the limit, and a whole pass has not ended the highest pressure. */
   private boolean lacksOldPartitions;
 
+  private boolean exceedsCache;
   private boolean isStopped;
   private boolean isCorrupt;
 
@@ -160,7 +143,7 @@ final class Evictor {
             state,
             shares,
             new LoadListener());
-    this.references = new ReferenceBits(buckets, settings.cacheBytes());
+    this.order = new EvictionOrder(buckets, settings);
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
     this.flushTimer = new OnDemandTimer(environment, () -> {});
     this.evictionCounter = getEvictionCounter(services.metrics());
@@ -173,7 +156,7 @@ final class Evictor {
 
   /** Delays the eviction of a partition. */
   void recordRead(long partitionHash) {
-    references.setBit(partitionHash);
+    order.recordRead(partitionHash);
   }
 
   /** Returns false if the deferred writes wait for a checkpoint, and not only for their lookups. */
@@ -294,6 +277,10 @@ final class Evictor {
   /** Must be called regularly, with the log time once it is known. */
   void checkMemory(long logTimeMillis) {
     requestMeasurement();
+    order.advanceTime(environment.getNanoTime(), listener.getKnownOffset());
+    if (exceedsCache && usedBytes >= Pressure.MEDIUM.minShare * settings.cacheBytes()) {
+      partitions.discardTombstones(order.findTombstoneSnapshot(), settings.getMaxTombstoneBytes());
+    }
     dueMillis = logTimeMillis + getLeadMillis();
     loadDuePartitions();
     if (dueBuckets.isEmpty() && pressure != Pressure.NONE) {
@@ -385,7 +372,10 @@ final class Evictor {
       pressure = usedBytes >= level.minShare * settings.cacheBytes() ? level : pressure;
     }
     lacksOldPartitions &= pressure == Pressure.HIGH;
-    if (pressure.minShare > previous.minShare) {
+    if (pressure != Pressure.HIGH) {
+      var _ = order.setLacksUnreadPartitions(false);
+    }
+    if (order.setUsedBytes(usedBytes) || pressure.minShare > previous.minShare) {
       startFullPass();
     }
   }
@@ -469,7 +459,6 @@ final class Evictor {
         bucket,
         getFreeBytes() < 0 && (current.hasPartitionInUse() || inUse.containsBucket(bucket)));
     if (!isSweepOutOfTurn) {
-      references.clearBucket(bucket);
       nextBucket = bucket + 1;
       dueBuckets.clear(bucket);
       unvisitedBuckets.clear(bucket);
@@ -498,19 +487,16 @@ final class Evictor {
 
   private int evictPartitions(EvictionSweep current, PartitionsInUse inUse, int maxVisitCount) {
     Checkpoint checkpoint = catalog.getCheckpoint(current.getBucket());
-    LongPredicate isInUse =
-        pressure == Pressure.LOW
-            ? hash -> inUse.containsPartition(hash) || references.hasBit(hash)
-            : inUse::containsPartition;
     var rule =
         new EvictionRule(
             checkpoint.hasChunks() ? 0 : Position.getSnapshotAt(checkpoint.getStartOffset()),
+            order.findIdleSnapshot(),
             /* evictsRecentInserts= */ pressure == Pressure.HIGH,
             mayRaiseHorizon(),
             /* minLifetimeMillis= */ 2 * getLeadMillis(),
             computeMaxDueBytes(current.getBucket()),
             settings.maxPartitionBytes(),
-            isInUse);
+            hash -> inUse.containsPartition(hash) || order.wasRead(hash, pressure == Pressure.LOW));
     long startBytes = usedBytes;
     long startCount = partitions.getPartitionCount();
     try {
@@ -536,15 +522,20 @@ final class Evictor {
     if (isFullPass && unvisitedBuckets.isEmpty()) {
       isStuck = kept.computeUnevictableBytes(partitions, buckets) > settings.limitBytes();
       boolean lackedOldPartitions = lacksOldPartitions;
-      lacksOldPartitions =
-          pressure == Pressure.HIGH
-              && usedBytes + partitions.computeEvictedBytes() > settings.cacheBytes();
+      exceedsCache = usedBytes + partitions.computeEvictedBytes() > settings.cacheBytes();
+      lacksOldPartitions = pressure == Pressure.HIGH && exceedsCache;
       boolean isUseful =
           passFreedBytes > MIN_PASS_SHARE * settings.limitBytes()
               || (lacksOldPartitions && !lackedOldPartitions);
       nextPassNanos =
           environment.getNanoTime() + (isUseful ? 0 : (1 + passStepCount) * PAUSE_NANOS_PER_STEP);
       isFullPass = false;
+    }
+    if (pressure == Pressure.HIGH
+        && !isFullPass
+        && kept.getUnusedDirtyBytes() <= MIN_PASS_SHARE * settings.limitBytes()
+        && order.setLacksUnreadPartitions(true)) {
+      startFullPass();
     }
     startFullPassIfDue();
   }
@@ -571,7 +562,9 @@ final class Evictor {
     }
 
     @Override
-    public void handleLookupEnd(int bucket) {
+    public void handleLookupEnd(long partitionHash) {
+      order.recordLoad(partitionHash);
+      int bucket = BucketRange.getBucket(partitionHash);
       revisitSkippedBuckets();
       addDueBuckets(new BucketRange(bucket, bucket + 1));
     }

@@ -9,18 +9,22 @@ import java.util.stream.IntStream;
 /** Why the partitions of each bucket stayed in memory, as of its last sweep. */
 final class KeptPartitions {
   private final long[] dirtyBytesByBucket = new long[BucketRange.BUCKET_COUNT];
+  private final long[] unusedDirtyBytesByBucket = new long[BucketRange.BUCKET_COUNT];
   private final long[] dueBytesByBucket = new long[BucketRange.BUCKET_COUNT];
 
   /** The buckets with a partition that no checkpoint, purge or end of a read makes evictable. */
   private final BitSet unevictableBuckets = new BitSet();
 
   private long dirtyBytes;
+  private long unusedDirtyBytes;
   private long dueBytes;
 
   void recordSweep(EvictionSweep sweep) {
     int bucket = sweep.getBucket();
     dirtyBytes += sweep.getDirtyBytes() - dirtyBytesByBucket[bucket];
     dirtyBytesByBucket[bucket] = sweep.getDirtyBytes();
+    unusedDirtyBytes += sweep.getUnusedDirtyBytes() - unusedDirtyBytesByBucket[bucket];
+    unusedDirtyBytesByBucket[bucket] = sweep.getUnusedDirtyBytes();
     dueBytes += sweep.getDueBytes() - dueBytesByBucket[bucket];
     dueBytesByBucket[bucket] = sweep.getDueBytes();
     unevictableBuckets.set(bucket, sweep.hasUnevictablePartition());
@@ -29,6 +33,11 @@ final class KeptPartitions {
   /** Returns the size of the partitions that wait for a checkpoint. */
   long getDirtyBytes() {
     return dirtyBytes;
+  }
+
+  /** Returns the part of {@link #getDirtyBytes} that a checkpoint would make evictable. */
+  long getUnusedDirtyBytes() {
+    return unusedDirtyBytes;
   }
 
   /** Returns the size of the clean partitions that wait for their purges. */

@@ -208,12 +208,12 @@ final class ColdReads {
       var request = (ValidateRequest) query.request();
       return canRefresh(state, request, read.waiter.position) ? read.waiter : null;
     }
-    if (query.skippedIndexes().isEmpty() && areResident(state, read.keys)) {
+    if (query.skippedIndexes().isEmpty() && areResident(state, read, read.keys)) {
       return read.waiter;
     }
     boolean hasArrived =
         read.holds.isEmpty()
-            ? query.isSuspended() && areResident(state, read.listRemainingKeys())
+            ? query.isSuspended() && areResident(state, read, read.listRemainingKeys())
             : read.holds.keySet().stream().allMatch(state::isResident);
     return hasArrived ? tryAdmitPart(state, read) : null;
   }
@@ -313,7 +313,7 @@ final class ColdReads {
     }
   }
 
-  private boolean areResident(ShardState state, List<Key> keys) {
+  private boolean areResident(ShardState state, HeldRead read, List<Key> keys) {
     PartitionSource partitions = source.get();
     for (int index = 0; index < keys.size(); index++) {
       long hash = keys.get(index).getPartitionHash();
@@ -323,7 +323,9 @@ final class ColdReads {
       if (!state.isResident(hash)) {
         return false;
       }
-      partitions.recordRead(hash);
+      if (read.holds.isEmpty()) {
+        partitions.recordRead(hash);
+      }
     }
     return true;
   }

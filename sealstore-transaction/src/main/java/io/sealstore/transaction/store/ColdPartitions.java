@@ -184,6 +184,15 @@ public final class ColdPartitions implements MutationSink, AutoCloseable {
     }
   }
 
+  /** If the tombstones exceed {@code maxBytes}, ends the snapshots below {@code snapshot}. */
+  public void discardTombstones(long snapshot, long maxBytes) {
+    store.submitTask(() -> {
+      if (store.getUndoLog().getDeletedBytes() > maxBytes) {
+        store.discardSnapshotsBelow(snapshot);
+      }
+    });
+  }
+
   /** Starts a pass over {@code bucket}. Nothing may be loaded into it while a step evicts. */
   public EvictionSweep openSweep(int bucket) {
     return new EvictionSweep(store, this, bucket);

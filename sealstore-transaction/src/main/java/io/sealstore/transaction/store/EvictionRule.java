@@ -6,6 +6,7 @@ import java.util.function.LongPredicate;
  * Which partitions of a bucket may be evicted. Those of the system tables never are.
  *
  * @param cleanSnapshot the files hold every partition that has had no write after it
+ * @param idleSnapshot a partition with a later write stays
  * @param evictsRecentInserts whether a partition may have records that were inserted above the
  *     horizon. Older snapshots stay readable, because such a record has no earlier version.
  * @param mayRaiseHorizon whether to discard the snapshots that need a partition's old versions
@@ -16,6 +17,7 @@ import java.util.function.LongPredicate;
  */
 public record EvictionRule(
     long cleanSnapshot,
+    long idleSnapshot,
     boolean evictsRecentInserts,
     boolean mayRaiseHorizon,
     long minLifetimeMillis,

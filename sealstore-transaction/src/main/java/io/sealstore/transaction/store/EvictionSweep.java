@@ -32,6 +32,7 @@ public final class EvictionSweep {
   private long nextHash;
   private boolean isFinished;
   private long dirtyBytes;
+  private long unusedDirtyBytes;
   private long dueBytes;
   private boolean hasUnevictablePartition;
   private boolean hasPartitionInUse;
@@ -65,6 +66,11 @@ public final class EvictionSweep {
   /** Returns the size of the passed partitions that stay only because the files lack a write. */
   public long getDirtyBytes() {
     return dirtyBytes;
+  }
+
+  /** Returns the part of {@link #getDirtyBytes} that is not in use. */
+  public long getUnusedDirtyBytes() {
+    return unusedDirtyBytes;
   }
 
   /** Returns the size of the passed partitions that stay only for their purges. */
@@ -172,9 +178,10 @@ public final class EvictionSweep {
     }
     if (maxVersion > cleanSnapshot || hashesWithDeletes.contains(hash)) {
       dirtyBytes += sizeBytes;
+      unusedDirtyBytes += isInUse ? 0 : sizeBytes;
     } else if (isDue && dueBytes < rule.maxDueBytes()) {
       dueBytes += sizeBytes;
-    } else if (!isInUse && isOldEnough(rule)) {
+    } else if (!isInUse && maxVersion <= rule.idleSnapshot() && isOldEnough(rule)) {
       store.discardSnapshotsBelow(maxOverwritePosition);
       evictedDigest = 0;
       heads.forEach(

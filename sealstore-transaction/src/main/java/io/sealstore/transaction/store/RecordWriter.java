@@ -219,7 +219,7 @@ final class RecordWriter {
     boolean hasExpiryField = Records.hasExpiryField(record);
     long expiryMillis = Records.getExpiryMillis(record);
     int undoReference = undoLog.saveVersion(record, write.position);
-    undoLog.addTombstone(RecordIndex.getLocator(write.key));
+    undoLog.addTombstone(RecordIndex.getLocator(write.key), Records.getSizeBytes(record));
     Records.updateHeader(
         record,
         write.position,

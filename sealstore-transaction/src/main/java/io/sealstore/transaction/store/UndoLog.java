@@ -35,6 +35,7 @@ final class UndoLog {
     int locatorsStart;
     long lastPosition;
     long tombstoneBytes;
+    long deletedBytes;
   }
 
   private static final int ALIGNMENT_BITS = 3;
@@ -91,6 +92,8 @@ final class UndoLog {
 
   /** The part of {@link #sizeBytes} that lies in the records' memory. */
   private long tombstoneBytes;
+
+  private long deletedBytes;
 
   UndoLog(SlabAllocator allocator, RecordIndex index, ReadCost cost, StoreSettings settings) {
     long maxBytes = settings.maxUndoBytes();
@@ -214,8 +217,10 @@ final class UndoLog {
   }
 
   /** Schedules the removal of the tombstone that replaced the last saved version. */
-  void addTombstone(long locator) {
+  void addTombstone(long locator, int recordBytes) {
     Segment segment = segments[newestIndex];
+    segment.deletedBytes += recordBytes;
+    deletedBytes += recordBytes;
     segment.locatorsStart -= Long.BYTES;
     NativeMemory.setLong(segment.address + segment.locatorsStart, locator);
   }
@@ -225,6 +230,11 @@ final class UndoLog {
     segments[newestIndex].tombstoneBytes += blockBytes;
     tombstoneBytes += blockBytes;
     sizeBytes += blockBytes;
+  }
+
+  /** Returns the size of the records that the retained deletes have turned into tombstones. */
+  long getDeletedBytes() {
+    return deletedBytes;
   }
 
   long getTombstoneBytes() {
@@ -368,6 +378,8 @@ final class UndoLog {
     sizeBytes -= segment.sizeBytes + segment.tombstoneBytes;
     tombstoneBytes -= segment.tombstoneBytes;
     segment.tombstoneBytes = 0;
+    deletedBytes -= segment.deletedBytes;
+    segment.deletedBytes = 0;
     segment.versionsEnd = 0;
     segmentCount--;
     oldestIndex = (oldestIndex + 1) % segments.length;

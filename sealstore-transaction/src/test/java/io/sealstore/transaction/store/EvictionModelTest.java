@@ -427,6 +427,7 @@ class EvictionModelTest {
     var rule =
         new EvictionRule(
             fileSnapshot,
+            /* idleSnapshot= */ Long.MAX_VALUE,
             evictsRecentInserts,
             mayRaiseHorizon,
             LEAD_MILLIS,

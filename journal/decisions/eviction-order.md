@@ -1,0 +1,3 @@
+# The order of eviction
+
+Readers evict the least recently used partitions first.
