@@ -16,6 +16,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [The read barrier, and when to skip it](decisions/read-barrier.md)
 - [Witnesses of a joint rollback](decisions/witnesses.md)
 - [Directories without a log id are adopted offline](decisions/offline-adoption.md)
+- [The offset at which a new log starts](decisions/initial-offset.md)
 
 ### Storage
 

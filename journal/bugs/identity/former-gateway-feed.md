@@ -15,6 +15,6 @@ a client of the former log and answers new callers. So a barrier also precedes e
 **Cost.** One barrier before a new client's first reply. While no barrier passes, a new client gets no `STALE` read and no feed; a client that had a reply before still does.
 
 **What remains.** A gateway and reader that keep running behind a partition answer the `STALE` reads of their earlier clients. Nothing tells them whether the other side has created a new
-cluster, and they must answer if it has not. `readsNoFormerRecordAtCutOffGatewayWithFormerClient` is expected to fail.
+cluster, and they must answer if it has not. A lease would end the `STALE` reads of every outage, which are their purpose, and a new cluster cannot know which former one to wait for. `readsNoFormerRecordAtCutOffGatewayWithFormerClient` is expected to fail.
 
 **Tests.** `FormerLogClientScenarioTest.reportsNoTrimOfFormerLogAtResumedGatewayToNewClient` and `readsNoFormerRecordAtResumedGateway...`, and the mutant `rule15_first_read_without_barrier`.

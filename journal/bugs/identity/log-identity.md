@@ -67,3 +67,5 @@ that disk, so a disk that hangs at the start also delays the node's other roles.
 **Since 0.4.0,** [the offline adoption](../../decisions/offline-adoption.md) replaces this handling of directories without a log id.
 
 **Ended by** `upgrade adopt` for disks, and by the `logId` of a stored position for feeds. Bare positions and cut-off `STALE` reads are stated limits. See [the decision](../../decisions/offline-adoption.md).
+
+**Since 0.5.0,** a new log starts at [an offset of its own](../../decisions/initial-offset.md), so bare positions rarely repeat (`FormerLogClientScenarioTest.refusesBarePositionsOfFormerLogAfterInitialGap` and `refusesBoundOfDeletionThatNewLogHasNotReached`).

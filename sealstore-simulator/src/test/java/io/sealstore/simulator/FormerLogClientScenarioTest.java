@@ -12,6 +12,7 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
@@ -307,6 +308,46 @@ class FormerLogClientScenarioTest {
         .hasMessageContaining("POSITION_TRIMMED");
   }
 
+  @Test
+  void refusesBarePositionsOfFormerLogAfterInitialGap() {
+    var storedPosition = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+    cluster.setInitialOffset(5000);
+    createLogAnew(3 * FORMER_RECORD_COUNT);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    AsyncSealstoreClient caller = cluster.connectClient().getApi();
+    ScanQuery query = ScanQuery.ofPartition(SEAT);
+
+    for (var call :
+        List.of(
+            caller.readChanges(OPTIONS, storedPosition, Set.of()),
+            caller.runReadOnly(OPTIONS.withMinimumPosition(storedPosition), tx -> tx.get(SEAT)),
+            caller.runTransaction(OPTIONS, tx -> tx.deleteRange(query, storedPosition)))) {
+      assertThat(waitForFailure(call, NotAppliedException.class))
+          .hasMessageContaining("of an earlier cluster");
+    }
+    var gap = cluster.waitForResult(caller.readChanges(OPTIONS, new Position(0), Set.of()));
+    var page = cluster.waitForResult(caller.readChanges(OPTIONS, gap.resumePosition(), Set.of()));
+    assertThat(page.transactions()).hasSize(3 * FORMER_RECORD_COUNT);
+  }
+
+  @Test
+  void refusesBoundOfDeletionThatNewLogHasNotReached() {
+    var storedPosition = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+    createLogAnew(0);
+    AsyncSealstoreClient caller = cluster.connectClient().getApi();
+    FormerLogs.putRecord(cluster, caller, SEAT);
+
+    var deletion =
+        caller.runTransaction(
+            OPTIONS, tx -> tx.deleteRange(ScanQuery.ofPartition(SEAT), storedPosition));
+
+    assertThat(waitForFailure(deletion, NotAppliedException.class))
+        .hasMessageContaining("has not reached");
+    assertThat(hasSeat()).isTrue();
+  }
+
+  /** Both logs start at one offset, as if the calendar's cycle had come round. */
   @Test
   @ExpectedToFail(
       value = "log-identity: a position is one number, which names no log",

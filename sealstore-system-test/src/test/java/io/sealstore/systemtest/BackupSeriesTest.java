@@ -507,7 +507,9 @@ class BackupSeriesTest {
             manifest.witness(),
             manifest.endsInRestore(),
             manifest.lostRanges());
-    var envelope = new Envelope<>(BackupManifest.class, 4, new DiskOwner("", "backup"));
+    var envelope =
+        new Envelope<>(BackupManifest.class, 4, new DiskOwner("", "backup"))
+            .withClusterVersion(6, BackupManifest.class, _ -> true);
     DurableFiles.replaceFile(generation.resolve("manifest"), envelope.encode(changedManifest));
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
@@ -42,9 +43,33 @@ final class AttemptDeletion {
   /** Deletes those records of {@code query} up to {@link #maxVersion}, as a part of the attempt. */
   CompletableFuture<RangeDeletion> deleteRange(ScanQuery query) {
     return collectKeys(query, query.getLimit())
+        .thenCompose(nextQuery -> checkBound().thenApply(unused -> nextQuery))
         .thenApply(nextQuery -> {
           attempt.writes.deleteAll(keys);
           return new RangeDeletion(keys.size() - fenceCount, nextQuery);
+        });
+  }
+
+  /** A bound beyond the end of the log is of another one, and would cover every record. */
+  private CompletableFuture<?> checkBound() {
+    if (maxVersion == Long.MAX_VALUE || maxVersion <= attempt.getSnapshot()) {
+      return completedFuture(true);
+    }
+    TransactionContext transaction = attempt.transaction;
+    return new LatestPositionRead(
+            transaction.getSession(),
+            transaction.getOptions(),
+            transaction.getDeadlineNanos(),
+            /* minimumPosition= */ 0)
+        .startRequest()
+        .thenAccept(latest -> {
+          if (latest.value() < maxVersion) {
+            throw new NotAppliedException(
+                NotAppliedException.Reason.INVALID_REQUEST,
+                null,
+                "the cluster has not reached through=%s, and ends at latestPosition=%s"
+                    .formatted(maxVersion, latest.value()));
+          }
         });
   }
 
