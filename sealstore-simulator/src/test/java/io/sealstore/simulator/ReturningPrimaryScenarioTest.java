@@ -23,6 +23,7 @@ import io.sealstore.protocol.message.LayoutMessage.TermQuery;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.standby.RoleChanges;
+import io.sealstore.transaction.standby.StopStatement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -136,6 +137,23 @@ class ReturningPrimaryScenarioTest {
     pair.sendChange(second, RoleChanges.planStop(first.fetchStatus().orElseThrow().layout()));
 
     first.waitForResult(putSeat(connectClient(first)));
+  }
+
+  @Test
+  void refusesStopThatWasSuspendedDuringFailover() {
+    long startNanos = first.getSimulation().getNanoTime();
+    first.getNodes().forEach(SimulatedNode::losePower);
+    var _ = pair.cutLink();
+    pair.failOver(second);
+    first.getNodes().forEach(SimulatedNode::start);
+    assertRefusal(first);
+    ClusterStatus status = first.fetchStatus().orElseThrow();
+    long nowNanos = first.getSimulation().getNanoTime();
+
+    assertThat(new StopStatement(startNanos).planStop(status, nowNanos, nowNanos))
+        .isInstanceOf(RoleChanges.Refuse.class);
+    assertThat(new StopStatement(nowNanos).planStop(status, nowNanos, nowNanos))
+        .isInstanceOf(RoleChanges.ChangePrimary.class);
   }
 
   @Test

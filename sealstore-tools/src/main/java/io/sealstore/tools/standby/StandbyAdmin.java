@@ -15,6 +15,7 @@ import io.sealstore.transaction.standby.FeedHandover;
 import io.sealstore.transaction.standby.FeedHandover.Feeds;
 import io.sealstore.transaction.standby.RoleChanges;
 import io.sealstore.transaction.standby.RoleChanges.Step;
+import io.sealstore.transaction.standby.StopStatement;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -76,7 +77,14 @@ public final class StandbyAdmin implements AutoCloseable {
 
   /** Ends the pairing of the primary that this object was created for. */
   public void stopStandby() throws IOException, InterruptedException {
-    runSteps(standby, () -> RoleChanges.planStop(standby.fetchStatus().layout()));
+    var statement = new StopStatement(System.nanoTime());
+    runSteps(
+        standby,
+        () -> {
+          long requestNanos = System.nanoTime();
+          ClusterStatus status = standby.fetchStatus();
+          return statement.planStop(status, requestNanos, System.nanoTime());
+        });
   }
 
   /** Makes the standby the primary, and the primary its standby, without a loss. */
