@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One process offers an open loop through many connections to the first of three gateways. */
 class CongestedGatewayScenarioTest {
@@ -64,9 +65,19 @@ class CongestedGatewayScenarioTest {
 
   @Test
   void queuesBacklogOfSlowReaders() {
+    assertNoFailureWithSlowReaders(/* durationMillis= */ 1000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "refusals-at-peak", withExceptions = AssertionError.class)
+  void refusesNothingWhileReadersAreSlowForSeconds() {
+    assertNoFailureWithSlowReaders(/* durationMillis= */ 4000);
+  }
+
+  private void assertNoFailureWithSlowReaders(int durationMillis) {
     List<SimulatedNode> readers = cluster.getNodes(Role.READER);
     readers.forEach(reader -> reader.getHost().setExtraMessageCost(Duration.ofNanos(100_000)));
-    runVisits(/* durationMillis= */ 1000);
+    runVisits(durationMillis);
     readers.forEach(reader -> reader.getHost().setExtraMessageCost(Duration.ZERO));
     runVisits(/* durationMillis= */ 3000);
 

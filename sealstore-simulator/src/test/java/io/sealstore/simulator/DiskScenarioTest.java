@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Power losses, damaged files and exchanged disks. */
 class DiskScenarioTest extends LoadedScenario {
@@ -172,6 +173,17 @@ class DiskScenarioTest extends LoadedScenario {
     assertThat(problem.cause()).startsWith("No member of stripe 0 holds the released offset=");
     assertThat(problem.remedy()).contains("original disks");
     return directories;
+  }
+
+  @Test
+  @ExpectedToFail(value = "latent-damage", withExceptions = AssertionError.class)
+  void reportsDamageBeforeItIsRead() {
+    cluster.pollUntil("the cluster is fully replicated", cluster::isFullyReplicated);
+
+    replica.getDirectory().flipBitOnDevice(name -> name.endsWith(".log"));
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(cluster.isFullyReplicated()).isFalse();
   }
 
   @Test

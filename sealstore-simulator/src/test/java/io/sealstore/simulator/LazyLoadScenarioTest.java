@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Restarts of readers that serve while they load a checkpoint. The oracles check every reply and
@@ -252,6 +253,38 @@ class LazyLoadScenarioTest {
         .hasSize(1)
         .usingRecursiveComparison()
         .isEqualTo(page.transactions());
+  }
+
+  @Test
+  @ExpectedToFail(value = "restart-replays-too-much", withExceptions = AssertionError.class)
+  void startsCheckpointThatIsDueWhileReadersLoad() {
+    restartReadersWithSlowScan();
+
+    for (int index = 0; index < 30; index++) {
+      write(writes -> writes.put(Key.of("filler", "a"), new byte[20_000]));
+    }
+    cluster.waitUntil(
+        () -> sumCounters("checkpoint_starts") > 0, SimulatedCluster.RECOVERY_TIMEOUT);
+
+    assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-commits-while-loading", withExceptions = AssertionError.class)
+  void commitsAsFastWhileReadersLoad() {
+    Duration usualDuration = measureSlowestCommit();
+    runCheckpoint();
+    restartReadersWithSlowScan();
+    cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(measureSlowestCommit()).isLessThan(usualDuration.multipliedBy(2));
+  }
+
+  private Duration measureSlowestCommit() {
+    return IntStream.range(0, RECORD_COUNT)
+        .mapToObj(index -> client.commitRecord(index, 100))
+        .max(Duration::compareTo)
+        .orElseThrow();
   }
 
   /** Only a request or a filler causes a checkpoint. Small steps make a load take many reads. */

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A named feed whose consumer is down while checkpoints follow each other (rule 18). */
 @SuppressWarnings("NullAway.Init")
@@ -137,6 +138,22 @@ class NamedFeedScenarioTest {
 
     assertThat(fetchUsage().isOvertaken()).isTrue();
     assertThat(fetchUsage().lagMillis()).isBetween(80_000L, 90_000L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "feed-overtaken-early", withExceptions = AssertionError.class)
+  void keepsSmallBacklogWhileOtherProgramFillsDisks() {
+    startCluster(Long.MAX_VALUE);
+    createFeed(Duration.ofDays(1));
+    commitSales(/* count= */ 5, /* valueBytes= */ 100);
+    runCheckpoint();
+
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(fetchUsage().isOvertaken()).isFalse();
   }
 
   @Test

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Grants and revocation on a cluster of processes. */
 class AccessTest {
@@ -187,6 +188,12 @@ class AccessTest {
       assertThat(secure.getPath("marketing", "gateway-1", path)).contains("permission_denied");
     }
     assertThat(secure.postJson("read-only", "/v1/read", requests[0][1])).contains("secret");
+  }
+
+  @Test
+  @ExpectedToFail(value = "grants-leak-metadata", withExceptions = AssertionError.class)
+  void hidesNamesOfOtherTablesOnStatusPage() throws Exception {
+    assertThat(secure.getPath("marketing", "gateway-1", "/tables.json")).doesNotContain("payment");
   }
 
   @Test

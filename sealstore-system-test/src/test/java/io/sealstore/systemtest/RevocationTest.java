@@ -22,6 +22,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.server.access.SettingsLease;
+import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.security.SettingsAdmin;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocations that meet waiting requests, and paused, restarted or removed nodes. */
 @Timeout(300)
@@ -225,6 +227,33 @@ class RevocationTest {
 
       waitUntilFailure(() -> requestTime(stolen), "identity=stolen is revoked");
       assertThat(requestTime(admin)).isNotNull();
+    } finally {
+      secure.cluster().startNodes();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "revocation-is-not-immediate", withExceptions = AssertionError.class)
+  void deniesAdministratorAtNodeThatHasMissedRevocation() throws Exception {
+    secure.issueIdentity("missed", "admin");
+    secure.cluster().killNode("gateway-2");
+    ClientConfig config = ClientConfig.load(secure.cluster().getClusterFile());
+    try (SettingsAdmin settings = connectAdmin(secure.cluster().getClusterFile());
+        var missed = new ClusterAdmin(config.withIdentity("missed"));
+        var admin = new ClusterAdmin(config.withIdentity("admin"))) {
+      settings.updateRule("missed", IdentityRule::revokeAccess);
+      secure.cluster().killNodes();
+      new LocalCluster(directory).launchNode("gateway-2");
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () ->
+              admin
+                  .fetchMetrics("gateway-2")
+                  .handle((_, failure) -> Optional.ofNullable(failure).map(Throwable::toString))
+                  .join());
+
+      assertThat(catchThrowable(missed.fetchMetrics("gateway-2")::join))
+          .hasMessageContaining("identity=missed is revoked");
     } finally {
       secure.cluster().startNodes();
     }
