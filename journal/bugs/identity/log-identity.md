@@ -68,4 +68,4 @@ that disk, so a disk that hangs at the start also delays the node's other roles.
 
 **Ended by** `upgrade adopt` for disks, and by the `logId` of a stored position for feeds. Bare positions and cut-off `STALE` reads are stated limits. See [the decision](../../decisions/offline-adoption.md).
 
-**Since 0.5.0,** a new log starts at [an offset of its own](../../decisions/initial-offset.md), so bare positions rarely repeat (`FormerLogClientScenarioTest.refusesBarePositionsOfFormerLogAfterInitialGap` and `refusesBoundOfDeletionThatNewLogHasNotReached`).
+**A start at an unused offset** was [built and removed](../../decisions/initial-offset.md). A deletion within a transaction now refuses a bound beyond the end of the log (`FormerLogClientScenarioTest.refusesBoundOfDeletionThatNewLogHasNotReached`).

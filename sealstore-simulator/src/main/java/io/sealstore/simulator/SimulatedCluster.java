@@ -58,7 +58,6 @@ public final class SimulatedCluster implements AutoCloseable {
   private @Nullable Long formerLogId;
   private int clientCount;
   private boolean isForStandby;
-  private long initialOffset;
 
   /** The other cluster of a pair. */
   private @Nullable SimulatedCluster peer;
@@ -302,16 +301,11 @@ public final class SimulatedCluster implements AutoCloseable {
     network.getHostIds().forEach(id -> network.getHost(id).killProcess());
   }
 
-  /** Makes the next log start after a gap, as {@code sealstore bootstrap} does. */
-  public void setInitialOffset(long offset) {
-    initialOffset = offset;
-  }
-
   private void requestBootstrap() {
     if (!getLayout().isBootstrapped()) {
       operator.sendRequest(
           simulation.drawElement(getNodes(Role.LAYOUT)).getId(),
-          id -> new BootstrapRequest(id, /* isForRestore= */ false, isForStandby, initialOffset));
+          id -> new BootstrapRequest(id, /* isForRestore= */ false, isForStandby));
       simulation.schedule(POLL_INTERVAL.toNanos(), this::requestBootstrap);
     }
   }
@@ -366,7 +360,7 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   private void observeLayout(Layout layout) {
-    if (peer != null && !hasForked() && layout.getReplication().history().hasFailedOver()) {
+    if (peer != null && !hasForked() && !layout.getReplication().history().lostRanges().isEmpty()) {
       for (SimulatedCluster cluster : List.of(this, peer)) {
         cluster.logOracle.setPeer(null);
         cluster.historyOracles = cluster.historyOracles.createFork(cluster.logOracle);

@@ -309,29 +309,6 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
-  void refusesBarePositionsOfFormerLogAfterInitialGap() {
-    var storedPosition = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
-    cluster.setInitialOffset(5000);
-    createLogAnew(3 * FORMER_RECORD_COUNT);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    AsyncSealstoreClient caller = cluster.connectClient().getApi();
-    ScanQuery query = ScanQuery.ofPartition(SEAT);
-
-    for (var call :
-        List.of(
-            caller.readChanges(OPTIONS, storedPosition, Set.of()),
-            caller.runReadOnly(OPTIONS.withMinimumPosition(storedPosition), tx -> tx.get(SEAT)),
-            caller.runTransaction(OPTIONS, tx -> tx.deleteRange(query, storedPosition)))) {
-      assertThat(waitForFailure(call, NotAppliedException.class))
-          .hasMessageContaining("of an earlier cluster");
-    }
-    var gap = cluster.waitForResult(caller.readChanges(OPTIONS, new Position(0), Set.of()));
-    var page = cluster.waitForResult(caller.readChanges(OPTIONS, gap.resumePosition(), Set.of()));
-    assertThat(page.transactions()).hasSize(3 * FORMER_RECORD_COUNT);
-  }
-
-  @Test
   void refusesBoundOfDeletionThatNewLogHasNotReached() {
     var storedPosition = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
     createLogAnew(0);
@@ -347,7 +324,6 @@ class FormerLogClientScenarioTest {
     assertThat(hasSeat()).isTrue();
   }
 
-  /** Both logs start at one offset, as if the calendar's cycle had come round. */
   @Test
   @ExpectedToFail(
       value = "log-identity: a position is one number, which names no log",

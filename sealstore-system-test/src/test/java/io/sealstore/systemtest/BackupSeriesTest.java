@@ -507,9 +507,7 @@ class BackupSeriesTest {
             manifest.witness(),
             manifest.endsInRestore(),
             manifest.lostRanges());
-    var envelope =
-        new Envelope<>(BackupManifest.class, 4, new DiskOwner("", "backup"))
-            .withClusterVersion(6, BackupManifest.class, _ -> true);
+    var envelope = new Envelope<>(BackupManifest.class, 4, new DiskOwner("", "backup"));
     DurableFiles.replaceFile(generation.resolve("manifest"), envelope.encode(changedManifest));
   }
 

@@ -299,11 +299,11 @@ class HttpApiTest {
 
   @Test
   void keepsFuturePositionFromOtherRequests() throws Exception {
-    var options = Map.of("minimumPosition", "99999999999999999", "timeoutMillis", 100);
+    var options = Map.of("minimumPosition", "999999999999999", "timeoutMillis", 100);
     var request = Map.of("keys", List.of(createKey("a")), "options", options);
 
     assertThat(gateway.postJson("/v1/read", request).status()).isIn(400, 503);
-    gateway.getPath("/v1/changes?after=99999999999999999").parseJson(400);
+    gateway.getPath("/v1/changes?after=999999999999999").parseJson(400);
 
     commitPut(createKey("a"), "1");
     readKeys(List.of(createKey("a"))).parseJson(200);

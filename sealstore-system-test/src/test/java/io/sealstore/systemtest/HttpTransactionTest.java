@@ -65,7 +65,7 @@ class HttpTransactionTest {
 
   @Test
   void refusesPositionThatTheLogHasNotReached() throws Exception {
-    String position = "99999999999999999";
+    String position = "999999999999999";
     var read = Map.of("keys", List.of(seat), "options", Map.of("atPosition", position));
     var readSet = Map.of("position", position, "keys", List.of(seat));
 

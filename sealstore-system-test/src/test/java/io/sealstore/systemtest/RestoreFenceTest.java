@@ -11,7 +11,6 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Transaction;
 import io.sealstore.client.TransactionOptions;
-import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
@@ -162,7 +161,7 @@ class RestoreFenceTest {
           .assertFailure("nothing was restored");
 
       try (var client = cluster.connectClient()) {
-        assertThat(client.fetchLatestPosition().value()).isLessThan(Layout.MIN_RESTORED_POSITION);
+        assertThat(client.fetchLatestPosition().getOffset()).isLessThan(1000);
       }
     }
   }

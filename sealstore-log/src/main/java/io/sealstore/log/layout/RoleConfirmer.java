@@ -87,7 +87,7 @@ final class RoleConfirmer {
   /** A primary without a lease must not depose a peer that was promoted after it. */
   private SignedTerm selectAnnouncedTerm() {
     Replication replication = cluster.getLayout().getReplication();
-    return lease.isValid() && replication.history().hasFailedOver()
+    return lease.isValid() && !replication.history().lostRanges().isEmpty()
         ? replication.signTerm()
         : SignedTerm.NONE;
   }

@@ -189,30 +189,6 @@ public record Layout(
         clusterVersion);
   }
 
-  /**
-   * Returns this proposal of epoch 1 with a gap below {@code offset}, whose positions it refuses.
-   */
-  public Layout withInitialGap(long offset) {
-    if (offset <= startOffset) {
-      return this;
-    }
-    var range = new SharedHistory.LostRange(LogIds.NONE, startOffset, offset);
-    return withSharedHistory(getReplication().history().withLostRange(range))
-        .withMinStartOffset(offset);
-  }
-
-  /** Returns this proposal with the gap of a restore, whose backup's positions are valid again. */
-  public Layout withRestoreGap(long offset) {
-    return offset <= startOffset
-        ? this
-        : withSharedHistory(getReplication().history().withoutInitialGap())
-            .withMinStartOffset(offset);
-  }
-
-  private Layout withSharedHistory(SharedHistory shared) {
-    return withHistory(history.withReplication(getReplication().withHistory(shared)));
-  }
-
   /** Returns this proposal with all offsets below {@code offset} trimmed, its epoch's start. */
   Layout withEmptyLogAt(long offset) {
     return new Layout(

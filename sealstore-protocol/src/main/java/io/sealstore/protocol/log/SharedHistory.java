@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param id what clients get instead of a log id. A failover changes it.
  * @param termKey signs each {@link SignedTerm}. A status omits it.
- * @param lostRanges the gaps of the bootstrap and the newest failovers, oldest first
+ * @param lostRanges the gaps of the newest failovers, oldest first
  */
 public record SharedHistory(long id, long termKey, List<LostRange> lostRanges) {
   public static final SharedHistory NONE =
@@ -19,7 +19,6 @@ public record SharedHistory(long id, long termKey, List<LostRange> lostRanges) {
 
   /**
    * The former primary of {@code historyId} may have commits in {@code [startOffset, endOffset)}.
-   * With {@link LogIds#NONE}, any earlier log may.
    */
   public record LostRange(long historyId, long startOffset, long endOffset) {
     public long getFirstPosition() {
@@ -34,10 +33,6 @@ public record SharedHistory(long id, long termKey, List<LostRange> lostRanges) {
     public boolean containsPosition(long position) {
       return getFirstPosition() <= position && position <= getLastPosition();
     }
-  }
-
-  public boolean hasFailedOver() {
-    return lostRanges.stream().anyMatch(range -> range.historyId() != LogIds.NONE);
   }
 
   public boolean isLost(long position) {
@@ -71,13 +66,6 @@ public record SharedHistory(long id, long termKey, List<LostRange> lostRanges) {
 
   public SharedHistory withTermKey(long key) {
     return new SharedHistory(id, key, lostRanges);
-  }
-
-  SharedHistory withoutInitialGap() {
-    return new SharedHistory(
-        id,
-        termKey,
-        lostRanges.stream().filter(range -> range.historyId() != LogIds.NONE).toList());
   }
 
   SharedHistory withLostRange(LostRange range) {

@@ -71,23 +71,10 @@ public sealed interface AdminMessage extends Message {
    *
    * @param isForRestore whether the cluster serves no client before a restore (rule 12)
    * @param isForStandby whether it serves none before it has a primary (rule 19)
-   * @param startOffset the end of a gap with which any other log begins, or 0 (rule 15)
    */
   @WireId(170)
-  record BootstrapRequest(
-      long requestId,
-      boolean isForRestore,
-      @Since(5) boolean isForStandby,
-      @Since(value = 6, isIgnorable = true) long startOffset)
+  record BootstrapRequest(long requestId, boolean isForRestore, @Since(5) boolean isForStandby)
       implements AdminMessage {
-    public BootstrapRequest {
-      Limits.checkLimit("startOffset", startOffset, AdvanceRequest.MAX_START_OFFSET);
-    }
-
-    public BootstrapRequest(long requestId, boolean isForRestore, boolean isForStandby) {
-      this(requestId, isForRestore, isForStandby, /* startOffset= */ 0);
-    }
-
     public BootstrapRequest(long requestId, boolean isForRestore) {
       this(requestId, isForRestore, /* isForStandby= */ false);
     }

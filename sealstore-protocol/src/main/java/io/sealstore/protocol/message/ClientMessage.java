@@ -286,7 +286,7 @@ public sealed interface ClientMessage extends Message {
 
     /** Explains the refusal of a position in the gap of a failover (rule 19). */
     public static final String LOST_POSITION_DETAIL =
-        "the request has a position that is of an earlier cluster, or was lost in a forced failover";
+        "the request has a position that was lost in a forced failover";
 
     /** Starts the detail of {@code UNAVAILABLE} in a cluster that is not the primary (rule 19). */
     public static final String NOT_PRIMARY_PREFIX = "NOT_PRIMARY: ";

@@ -69,6 +69,9 @@ public final class StandbyGate {
 
   /** Returns null if {@code request} may pass. */
   @Nullable Refusal findRefusal(ClientMessage request) {
+    if (replication.isStandalone()) {
+      return null;
+    }
     if (!context.health().hasRoleLease.getAsBoolean()) {
       return new Refusal(
           request.requestId(),
@@ -105,8 +108,8 @@ public final class StandbyGate {
   }
 
   /**
-   * A position in the gap of a bootstrap or a failover is one of another log. This log has no write
-   * above it, so a read of a lost commit would count as unchanged.
+   * A position in the gap of a failover is one of the former primary. This log has no write above
+   * it, so a read of a lost commit would count as unchanged.
    */
   private @Nullable Refusal findLossRefusal(ClientMessage request) {
     SharedHistory history = replication.history();
@@ -125,7 +128,9 @@ public final class StandbyGate {
     } else if (request instanceof CommitRequest commit) {
       isLost =
           history.isLost(commit.transaction().snapshot())
-              || hasLostCondition(commit.conditions(), history);
+              || commit.conditions().stream()
+                  .mapToLong(Condition::getMinimumPosition)
+                  .anyMatch(history::isLost);
     } else if (request instanceof ValidateRequest validation) {
       isLost = history.isLost(validation.snapshot());
     } else {
@@ -135,15 +140,6 @@ public final class StandbyGate {
               && history.isLost(selector.position());
     }
     return isLost ? new Refusal(request.requestId(), reason, Refusal.LOST_POSITION_DETAIL) : null;
-  }
-
-  private static boolean hasLostCondition(List<Condition> conditions, SharedHistory history) {
-    for (int index = 0; index < conditions.size(); index++) {
-      if (history.isLost(conditions.get(index).getMinimumPosition())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static @Nullable SnapshotSelector findSelector(ClientMessage request) {

@@ -42,7 +42,6 @@ import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -90,13 +89,10 @@ public final class ClusterAdmin implements AutoCloseable {
       throw new IllegalArgumentException("--for-restore and --for-standby exclude each other");
     }
     String nodeId = config.toTopology().getNodeIds(Role.LAYOUT).getFirst();
-    long startOffset = InitialOffsets.chooseOffset(Instant.now());
     Polling.waitForChange(
         timeout,
         "repeat this command with the same options",
-        () ->
-            requestBootstrap(
-                nodeId, id -> new BootstrapRequest(id, isForRestore, isForStandby, startOffset)));
+        () -> requestBootstrap(nodeId, id -> new BootstrapRequest(id, isForRestore, isForStandby)));
     if (isForRestore || isForStandby) {
       waitForStatus(
           timeout,

@@ -35,7 +35,7 @@ public record RestorePoint(
     for (LostRange range : generation.manifest().lostRanges()) {
       if (range.containsPosition(position)) {
         throw new IllegalArgumentException(
-            "position=%d is of an earlier cluster, or was lost in a forced failover; the last one before it is position=%d"
+            "position=%d was lost in a forced failover; the last one before it is position=%d"
                 .formatted(position, range.getFirstPosition() - 1));
       }
     }

@@ -191,8 +191,7 @@ public final class StandbyAdmin implements AutoCloseable {
     boolean wasPrimary = before.layout().isPrimary();
     Replication replication = standby.fetchStatus().layout().getReplication();
     List<LostRange> ranges = replication.history().lostRanges();
-    if (!replication.history().hasFailedOver()
-        || ranges.getLast().startOffset() != replication.termStartOffset()) {
+    if (ranges.isEmpty() || ranges.getLast().startOffset() != replication.termStartOffset()) {
       return new Promotion(replication.term(), wasPrimary, null);
     }
     Optional<ClusterStatus> status = Optional.of(before).filter(_ -> !wasPrimary);

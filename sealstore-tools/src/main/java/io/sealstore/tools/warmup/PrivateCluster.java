@@ -133,16 +133,7 @@ final class PrivateCluster implements AutoCloseable {
   CompletableFuture<BootstrapReply> bootstrapCluster() {
     return admin
         .sendRequest(
-            findNodeId(
-                Role.LAYOUT), // Requests then take the branches of a log with an initial gap.
-            id ->
-                new BootstrapRequest(
-                    id,
-                    /* isForRestore= */ false,
-                    /* isForStandby= */ false,
-                    /* startOffset= */ 1L << 32),
-            BootstrapReply.class,
-            REQUEST_TIMEOUT)
+            findNodeId(Role.LAYOUT), BootstrapRequest::new, BootstrapReply.class, REQUEST_TIMEOUT)
         .thenComposeAsync(
             reply ->
                 reply.state() == BootstrapReply.State.BOOTSTRAPPED

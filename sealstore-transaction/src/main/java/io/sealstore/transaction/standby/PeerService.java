@@ -68,7 +68,7 @@ public final class PeerService {
     if (layout.isPrimary()
         && RoleLease.findStandbyLogId(layout) == LogIds.NONE
         && replication.hasPeer()
-        && replication.history().hasFailedOver()
+        && !replication.history().lostRanges().isEmpty()
         && layout.sequencer().equals(environment.getSelf())) {
       announceTerm(replication);
     }

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * durable, so they repeat each request until a layout shows it.
  */
 public final class LayoutAmendments {
-  /** A backup of an earlier cluster version would not store the gap. */
-  private static final int INITIAL_GAP_VERSION = 6;
-
   private final int bootstrapVersion;
   private final LongSupplier nanoClock;
   private int minVersion;
@@ -143,14 +140,8 @@ public final class LayoutAmendments {
         proposal.epoch() == 1 ? bootstrapVersion : Math.max(proposal.clusterVersion(), minVersion);
     Layout amended =
         amendReplication(proposal.withHistory(history).withClusterVersion(version), secretRandom);
-    if (proposal.epoch() == 1
-        && amended.isPrimary()
-        && !bootstrap.isForRestore()
-        && version >= INITIAL_GAP_VERSION) {
-      amended = amended.withInitialGap(bootstrap.startOffset());
-    }
     return proposal.isPrimary() && amended.isPrimary()
-        ? amended.withRestoreGap(findMinStartOffset(proposal.epoch() - 1))
+        ? amended.withMinStartOffset(findMinStartOffset(proposal.epoch() - 1))
         : amended;
   }
 

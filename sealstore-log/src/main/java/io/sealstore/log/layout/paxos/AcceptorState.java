@@ -145,8 +145,8 @@ public record AcceptorState(
   }
 
   private boolean hasReplication() {
-    return !layout.getReplication().equals(Replication.NONE)
-        || !acceptedLayout.getReplication().equals(Replication.NONE);
+    return !layout.getReplication().isStandalone()
+        || !acceptedLayout.getReplication().isStandalone();
   }
 
   AcceptorState withStartRecord(Member self) {
