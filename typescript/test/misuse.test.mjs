@@ -1,9 +1,13 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { EventEmitter, once } from "node:events";
+import { createReadStream } from "node:fs";
 import { readFile } from "node:fs/promises";
+import { finished } from "node:stream/promises";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
+import { runInThisContext } from "node:vm";
 import { connectClient, createIdempotencyKey, createPartition, GATEWAY_URL, readText, TABLE } from "./cluster.mjs";
 
 test("commits nothing if a write follows a read that the function has not awaited", async (context) => {
@@ -64,6 +68,7 @@ test("commits nothing if work without a read follows the function's end", async 
 });
 
 const sharedPromise = new Promise(() => {});
+const tryCall = (run) => () => (async () => run())().catch(() => {});
 
 /** Each returns the promise that the transaction's function fails to await. */
 const UNAWAITED_WORK = {
@@ -73,7 +78,8 @@ const UNAWAITED_WORK = {
   // biome-ignore lint/suspicious/noThenProperty: database clients return such objects
   "a thenable": async (write) => write(await { then: (resolve) => globalThis.setTimeout(resolve, 50) }),
   "a promise from outside of the function": async (write) => write(await sharedPromise),
-  "the loser of a race": (write) => Promise.race([sharedPromise.then(write), undefined]),
+  "a race": (write) => Promise.race([sharedPromise.then(write), sharedPromise]),
+  "a stream": (write) => finished(createReadStream(import.meta.filename).once("data", tryCall(write))),
 };
 
 for (const [name, startWork] of Object.entries(UNAWAITED_WORK)) {
@@ -93,23 +99,109 @@ for (const [name, startWork] of Object.entries(UNAWAITED_WORK)) {
   });
 }
 
-test("commits nothing if work that is not awaited fails before its write", async (context) => {
-  const client = connectClient(context);
-  const { partition, createKey } = createPartition();
-  // The test runner would fail at the unhandled rejection, which this program survives.
-  const program = `
+for (const eventName of ["unhandledRejection", "uncaughtException"]) {
+  test(`commits nothing if work that is not awaited fails before its write, with a listener of ${eventName}`, async (context) => {
+    const client = connectClient(context);
+    const { partition, createKey } = createPartition();
+    // The test runner would fail at the unhandled rejection, which this program survives.
+    const program = `
     import { Client, Key } from "@sealstore/client";
-    process.on("unhandledRejection", () => {});
+    process.on("${eventName}", () => {});
     const client = new Client("${GATEWAY_URL}", { timeoutMillis: 120000 });
     const credit = async () => { await 0; throw new Error("no such account"); };
     const transfer = (transaction) => { transaction.put(new Key("${TABLE}", "${partition}", "from"), "-5"); credit(); };
     await client.runTransaction(transfer).catch((error) => console.log(error.message));
     client.close();`;
 
-  const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]);
+    const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]);
 
-  assert.equal(stdout, "no such account\n");
-  assert.equal(await readText(client, createKey("from")), undefined);
+    assert.equal(stdout, "no such account\n");
+    assert.equal(await readText(client, createKey("from")), undefined);
+  });
+}
+
+const fetchPrice = () => setTimeout(5, "80");
+const sleepLong = (signal) => setTimeout(600_000, undefined, { ref: false, signal });
+const throwTimeout = () => assert.fail("the timeout has passed");
+
+/** Each awaits its result, but leaves a promise pending or rejected. */
+const PRICE_LOOKUPS = {
+  "an aborted timer": () => {
+    const controller = new AbortController();
+    return Promise.race([fetchPrice(), sleepLong(controller.signal)]).finally(() => controller.abort());
+  },
+  "a running timer": () => Promise.race([fetchPrice(), sleepLong().then(throwTimeout)]),
+  "a timer from before an await": async () => {
+    const timeout = sleepLong().then(throwTimeout);
+    await fetchPrice();
+    return Promise.race([fetchPrice(), timeout]);
+  },
+  "an async function that continues": async () => {
+    const price = await Promise.any([fetchPrice(), (async () => [await setTimeout(10), await sleepLong()])()]);
+    await setTimeout(20);
+    return price;
+  },
+  "races within a race": () => {
+    const addTimeout = (promise) => Promise.race([promise, sleepLong().then(throwTimeout)]);
+    return Promise.any([addTimeout(fetchPrice()), addTimeout(sleepLong())]);
+  },
+  "an event": () => Promise.race([fetchPrice(), once(new EventEmitter(), "close")]),
+  "two fetches": () => Promise.any([fetch(`${GATEWAY_URL}/ready`), fetch(`${GATEWAY_URL}/ready`)]).then(fetchPrice),
+  "a caught error of a loop": async () => {
+    try {
+      for await (const _ of [Promise.reject(new Error("no price"))]);
+    } catch {}
+    return fetchPrice();
+  },
+  "a library's continuation": () => {
+    runInThisContext("new Promise(() => {}).then(() => {})", { filename: "/node_modules/pool/index.js" });
+    return fetchPrice();
+  },
+  "a promise that nothing continues": () => {
+    new Promise(() => {});
+    return fetchPrice();
+  },
+};
+
+for (const [name, lookUpPrice] of Object.entries(PRICE_LOOKUPS)) {
+  test(`commits after a lookup with ${name}`, async (context) => {
+    const client = connectClient(context);
+    const key = createPartition().createKey("seat");
+
+    await client.runTransaction(async (transaction) => transaction.put(key, await lookUpPrice()));
+
+    assert.equal(await readText(client, key), "80");
+  });
+}
+
+test("commits nothing if an await is missing after a race", async (context) => {
+  const client = connectClient(context);
+  const [from, to] = ["from", "to"].map(createPartition().createKey);
+
+  await assert.rejects(
+    client.runTransaction(async (transaction) => {
+      transaction.put(from, await PRICE_LOOKUPS["a running timer"]());
+      setTimeout(50).then(tryCall(() => transaction.put(to, "5")));
+    }),
+    /must await all of its work/,
+  );
+
+  assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
+});
+
+test("commits nothing if the loser of a race writes later", {
+  todo: "typescript-late-call-commits-part",
+}, async (context) => {
+  const client = connectClient(context);
+  const [from, to] = ["from", "to"].map(createPartition().createKey);
+
+  const call = client.runTransaction(async (transaction) => {
+    transaction.put(from, "-5");
+    await Promise.race([sharedPromise.then(() => transaction.put(to, "5")), undefined]);
+  });
+  await Promise.allSettled([call]);
+
+  assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
 });
 
 test("commits beside work that cannot lose a write", async (context) => {

@@ -6,12 +6,19 @@
 
 **Cause.** The client saw only work that was waiting for one of the transaction's reads, not for a timer, a file or another service.
 
-**Fix.** `WorkTracker` records every promise that the function and its callees create, with `v8.promiseHooks` and an `AsyncLocalStorage`. The commit waits until all have settled. It fails if one then uses the transaction, if one was rejected and nobody received the error, or after 1 s; that error shows where the promise was created.
+**Fix.** `WorkTracker` records every promise that the function and its callees create, with `v8.promiseHooks` and an `AsyncLocalStorage`. The commit waits up to 1 s for them. It fails if one then uses the transaction, has an unhandled rejection, or is still pending and was created by the application's code; that error shows where.
+An earlier attempt rejected this, because it would refuse background work such as logging. Waiting for that work keeps it legal.
 
-An earlier attempt rejected this, because it would refuse background work such as logging. Waiting for that work keeps it legal. Of 12 correct uses of Node's library, only two kinds left promises pending for good, and both are recognized by their stack trace: web streams, which `fetch` creates, and a plain promise that has lost a `Promise.race`.
+**Open.** Three kinds of late work equal correct programs, [which a stricter rule refused](typescript-timeout-race-refuses-commit.md):
 
-**Limit.** A callback that no promise represents, such as that of an event emitter, can still keep the transaction, as another thread can in Java or Python. No `await` is missing there, and the late call throws. Timers are not tracked, because connection pools leave idle timers behind.
+| The late write comes from | The correct program that looks the same |
+|---|---|
+| A plain callback, such as that of a timer or an emitter | The idle timer of a connection pool |
+| The loser of a race, or work that was started in the same synchronous step | `Promise.race([lookup, timeout.then(throwTimeout)])` |
+| A library's promise, after over 1 s | A connection's loop that starts at its first use |
 
-**Cost.** A transaction of one read and one put takes 620 to 690 us of the client's CPU instead of 410 to 490 (Node 20). Tracking the client's own reads too cost 1,000 to 1,100 us, mostly for stack traces. A function that leaves work of over 1 s behind now fails.
+The two sides differ only in whether a closure holds the transaction. Only a full garbage collection could tell that, at each such commit. Java and Python have the same limit with threads.
 
-**Tests.** The cases "commits nothing if …" in `misuse.test.mjs`, of which eight fail without the fix, and "commits beside work that cannot lose a write". They pass on Node 20 and 24.
+**Cost.** A transaction of one read and one put takes 620 to 690 us of the client's CPU instead of 410 to 490 (Node 20). Tracking the client's own reads too cost 1,000 to 1,100 us, mostly for stack traces. A function that leaves its own work of over 1 s behind now fails.
+
+**Tests.** The cases "commits nothing if …" in `misuse.test.mjs`, of which eight fail without the fix, and "commits beside work that cannot lose a write". They pass on Node 20 and 24. "commits nothing if the loser of a race writes later" is marked `todo`.
