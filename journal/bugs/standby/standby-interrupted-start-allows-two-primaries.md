@@ -13,11 +13,14 @@
 | **The primary needs both until the last step** | Chosen. |
 
 **Fix.** The layout keeps the previous standby, and a layout server without a lease needs a quorum of each. A lease outlasts the change, which starts none. The last step of `standby start` releases the previous standby,
-if the new one has caught up and the primary is available. A standby that sees its release, also by `standby stop`, stores it and refuses `--force` until its next `standby start`.
+if the new one has caught up and the primary is available. The command first has that standby store its release, after which it refuses `--force` until its next `standby start`. `standby stop` does so after its change of the primary, because it must also end an outage. A switchover waits for the end of a replacement.
 
-**What no protocol can do.** A standby that was cut off before its release has the state of one that was never released. If the primary kept waiting for it, a dead standby could never be replaced. So the operator must not promote it.
+**A wrong guess.** At first the standby inferred its release from the primary's layout. An independent tester (a model) found two bugs in that. An old layout of one returning node released the only standby for good (standby-stale-layout-blocks-failover).
+And a primary that died just after its last step left the previous standby unaware (standby-interrupted-release-allows-two-primaries). The command's own step replaced the inference.
+
+**What no protocol can do.** A standby that the command cannot reach has the state of one that was never released. If the primary kept waiting for it, a dead standby could never be replaced. So the operator must not promote it.
 If a second replacement begins before the first has finished, the primary keeps the oldest standby, which is the complete one.
 
 **Cost.** One more epoch change per replacement. Until then `status` lists a problem, and a restart of all layout servers needs the previous standby or `standby stop`.
 
-**Tests.** In `ReturningPrimaryScenarioTest`, `needsPreviousStandbyUntilItsReplacementHasFinished`, `needsOnlyNewStandbyAfterReplacement` and `promotesReleasedStandbyOnlyAfterItsNextStart`. `standby_return_model.pml` has two mutants for it.
+**Tests.** In `ReturningPrimaryScenarioTest`, `needsPreviousStandbyUntilItsReplacementHasFinished`, `needsOnlyNewStandbyAfterReplacement` and `promotesReleasedStandbyOnlyAfterItsNextStart`. `StandbyReplacementTest`. `standby_return_model.pml` has two mutants for it.

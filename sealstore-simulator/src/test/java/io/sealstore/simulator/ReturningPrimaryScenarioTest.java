@@ -333,6 +333,13 @@ class ReturningPrimaryScenarioTest {
   void promotesReleasedStandbyOnlyAfterItsNextStart() {
     pair.sendChange(second, RoleChanges.planStop(first.fetchStatus().orElseThrow().layout()));
     first.runFor(TWO_LEASES);
+    // That layout could be an old one of a single node, from before this standby's start.
+    assertThat(pair.planFailover(second.fetchStatus().orElseThrow()))
+        .isInstanceOf(RoleChanges.ChangeStandby.class);
+    Layout primary = first.getLayout();
+    pair.sendChange(
+        second, RoleChanges.planRelease(second.getLayout(), primary, primary.getReplication()));
+    first.runFor(TWO_LEASES);
 
     assertThat(pair.planFailover(second.fetchStatus().orElseThrow()))
         .isInstanceOf(RoleChanges.Refuse.class);

@@ -181,6 +181,7 @@ class StandbyTest {
       east.killNodes();
       west.startNodes();
       runStandby(west, "promote", "--force", "--confirm-primary-stopped").assertSuccess();
+      runCommand("log", "verify", "--config", west.getClusterFile()).assertSuccess();
       west.runSubcommand("backup", "--to", backup).assertSuccess();
       assertDeletionsAreRefused(HttpEndpoint.ofNode(west, "gateway-1"), lost);
     }

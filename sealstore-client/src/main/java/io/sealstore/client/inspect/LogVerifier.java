@@ -1,6 +1,8 @@
 package io.sealstore.client.inspect;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.AdminMessage.ReplayReply;
 import io.sealstore.protocol.message.AdminMessage.ReplayRequest;
@@ -22,13 +24,15 @@ final class LogVerifier {
   private static final int PAGE_OFFSET_COUNT = 128;
 
   private final NodeQueries queries;
+  private final Layout layout;
   private final LogComparison comparison;
   private final CopyPipeline copies;
 
   LogVerifier(NodeQueries queries) throws IOException {
     this.queries = queries;
     List<String> storageIds = queries.topology.getNodeIds(Role.STORAGE);
-    this.comparison = new LogComparison(queries.fetchLayout(), storageIds.size());
+    this.layout = queries.fetchLayout();
+    this.comparison = new LogComparison(layout, storageIds.size());
     this.copies = new CopyPipeline(queries.copyReader, storageIds, comparison);
   }
 
@@ -89,7 +93,9 @@ final class LogVerifier {
     List<ReplayedOffset> offsets = new ArrayList<>();
     page.values().forEach(reports -> offsets.add(reports.values().iterator().next()));
     copies.addPage(offsets);
-    return page.lastKey() + 1;
+    // A reply omits all but the first offset of a gap, so the log can end beyond its last one.
+    Segment segment = layout.findSegment(page.lastKey());
+    return segment != null && segment.isGap() ? segment.endOffset() : page.lastKey() + 1;
   }
 
   /** A reply can be cut short by its size. The page ends there, so that no report is skipped. */

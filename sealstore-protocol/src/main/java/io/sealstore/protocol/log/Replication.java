@@ -222,15 +222,16 @@ public record Replication(
   }
 
   public Replication withExpectedHandover() {
-    return withSuccession(new Succession(true, succession.releaseEpoch(), RemoteCluster.NONE));
+    return withSuccession(new Succession(true, succession.isReleased(), RemoteCluster.NONE));
   }
 
-  public Replication withReleaseEpoch(long epoch) {
-    return withSuccession(new Succession(succession.expectsHandover(), epoch, RemoteCluster.NONE));
+  public Replication withRelease(boolean isReleased) {
+    return withSuccession(
+        new Succession(succession.expectsHandover(), isReleased, RemoteCluster.NONE));
   }
 
   public Replication withPreviousStandby(RemoteCluster standby) {
-    return withSuccession(new Succession(false, 0, standby));
+    return withSuccession(new Succession(false, false, standby));
   }
 
   /** Returns the standby that this primary keeps when {@code next} becomes its peer, or none. */

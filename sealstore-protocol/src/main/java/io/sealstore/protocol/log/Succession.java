@@ -5,19 +5,14 @@ package io.sealstore.protocol.log;
  * cluster version 6.
  *
  * @param expectsHandover whether the peer of this standby may hand over, until this is the primary
- * @param releaseEpoch an epoch of its primary that needs no confirmation from this standby, or 0
+ * @param isReleased whether a command has told this standby that its primary gives it up
  * @param previousStandby the one that this primary keeps until its new standby has caught up
  */
 public record Succession(
-    boolean expectsHandover, long releaseEpoch, RemoteCluster previousStandby) {
-  public static final Succession NONE = new Succession(false, 0, RemoteCluster.NONE);
+    boolean expectsHandover, boolean isReleased, RemoteCluster previousStandby) {
+  public static final Succession NONE = new Succession(false, false, RemoteCluster.NONE);
 
   public boolean hasPreviousStandby() {
     return previousStandby.logId() != LogIds.NONE;
-  }
-
-  /** Returns whether the primary of this standby would not notice its forced promotion. */
-  public boolean isReleased() {
-    return releaseEpoch > 0;
   }
 }

@@ -8,8 +8,10 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.MirrorHealth;
 import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.IncompleteCommandException;
 import io.sealstore.tools.backup.StartOffsets;
 import io.sealstore.transaction.standby.FeedHandover;
 import io.sealstore.transaction.standby.FeedHandover.Feeds;
@@ -48,6 +50,8 @@ public final class StandbyAdmin implements AutoCloseable {
    */
   public record Promotion(long term, boolean alreadyPrimary, @Nullable Loss loss) {}
 
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(15);
+
   private final ClientConfig config;
   private final Duration timeout;
   private final PairedCluster standby;
@@ -63,21 +67,38 @@ public final class StandbyAdmin implements AutoCloseable {
   public void startStandby(ClientConfig primaryConfig) throws IOException, InterruptedException {
     try (var primary = PairedCluster.connect(primaryConfig)) {
       checkCredentials(primary.getNodes());
+      var isReleased = new AtomicBoolean();
       runSteps(
           primary,
-          () ->
-              RoleChanges.planStart(
-                  standby.fetchStatus(),
-                  standby.getNodes(),
-                  primary.fetchStatus(),
-                  primary.getNodes(),
-                  primary.fetchTermKey()));
+          () -> {
+            ClusterStatus standbyStatus = standby.fetchStatus();
+            ClusterStatus primaryStatus = primary.fetchStatus();
+            Step step =
+                RoleChanges.planStart(
+                    standbyStatus,
+                    standby.getNodes(),
+                    primaryStatus,
+                    primary.getNodes(),
+                    primary.fetchTermKey());
+            Replication role = primaryStatus.layout().getReplication();
+            // The last step of a replacement ends the primary's need for the previous standby.
+            if (step instanceof RoleChanges.ChangePrimary(ReplicationChange change)
+                && change.next().hasSameRole(role)
+                && !isReleased.get()) {
+              releaseStandby(role.succession().previousStandby(), primary, role);
+              isReleased.set(true);
+              return RoleChanges.Wait.ofChangeUnderWay(
+                  "the primary still has its previous standby");
+            }
+            return step;
+          });
     }
   }
 
   /** Ends the pairing of the primary that this object was created for. */
   public void stopStandby() throws IOException, InterruptedException {
     var statement = new StopStatement(System.nanoTime());
+    Replication role = standby.fetchStatus().layout().getReplication();
     runSteps(
         standby,
         () -> {
@@ -85,6 +106,15 @@ public final class StandbyAdmin implements AutoCloseable {
           ClusterStatus status = standby.fetchStatus();
           return statement.planStop(status, requestNanos, System.nanoTime());
         });
+    // Afterwards, because this command also ends an outage.
+    for (RemoteCluster former : role.listStandbys()) {
+      try {
+        releaseStandby(former, standby, role.withPeer(RemoteCluster.NONE));
+      } catch (IOException e) {
+        throw new IncompleteCommandException(
+            "the primary has no standby now, but " + e.getMessage(), e);
+      }
+    }
   }
 
   /** Makes the standby the primary, and the primary its standby, without a loss. */
@@ -157,6 +187,26 @@ public final class StandbyAdmin implements AutoCloseable {
   private void runSteps(PairedCluster primary, RoleCommand.Planner planner)
       throws IOException, InterruptedException {
     new RoleCommand(standby, primary, timeout, planner).runSteps();
+  }
+
+  /** Does nothing if no layout server of {@code nodes} answers, since it may be gone for good. */
+  private void releaseStandby(RemoteCluster nodes, PairedCluster primary, Replication plannedRole)
+      throws IOException, InterruptedException {
+    try (var former = new PairedCluster(nodes, config.toClusterAddresses().credentials())) {
+      if (former.requestStatus().join().isEmpty()) {
+        return;
+      }
+      RoleCommand.Planner planner =
+          () ->
+              RoleChanges.planRelease(
+                  former.fetchStatus().layout(), primary.fetchStatus().layout(), plannedRole);
+      new RoleCommand(former, former, RELEASE_TIMEOUT, planner).runSteps();
+    } catch (IOException e) {
+      throw new IOException(
+          "clusterId=%s has not stored that it must not be promoted; check its status, and stop it: %s"
+              .formatted(nodes.clusterId(), e.getMessage()),
+          e);
+    }
   }
 
   private PairedCluster connectPeer(boolean isAnyLog) throws IOException {

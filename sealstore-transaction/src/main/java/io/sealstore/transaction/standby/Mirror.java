@@ -2,7 +2,6 @@ package io.sealstore.transaction.standby;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
-import io.sealstore.log.RoleLease;
 import io.sealstore.log.sequencer.CopyTarget;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
@@ -113,7 +112,6 @@ final class Mirror {
       requestChange(change);
       return;
     }
-    updateReleaseEpoch();
     // The former primary has the whole log, and writes no checkpoint to which this one could skip.
     if (!isSuccessor()) {
       handoverNanos = environment.getNanoTime();
@@ -161,23 +159,6 @@ final class Mirror {
 
   MirrorHealth createHealth() {
     return lag.createHealth(findProblem().stream().toList());
-  }
-
-  /** Stores whether the primary has given up this standby, because it may be lost afterwards. */
-  private void updateReleaseEpoch() {
-    Layout primary = link.getLayout();
-    Replication other = primary.getReplication();
-    boolean isReleased =
-        other.peer().logId() != layout.logId()
-            && other.succession().previousStandby().logId() != layout.logId();
-    if (isReleased != replication.succession().isReleased()
-        && primary.epoch() > replication.succession().releaseEpoch()
-        && other.history().id() == replication.history().id()
-        && Math.min(primary.clusterVersion(), layout.clusterVersion()) >= RoleLease.FIRST_VERSION) {
-      requestChange(
-          ReplicationChange.of(
-              layout, replication.withReleaseEpoch(isReleased ? primary.epoch() : 0)));
-    }
   }
 
   private PrimaryLink openLink() {

@@ -51,7 +51,7 @@ public final class RoleChanges {
       this(reason, /* isUnderWay= */ false);
     }
 
-    static Wait ofChangeUnderWay(String reason) {
+    public static Wait ofChangeUnderWay(String reason) {
       return new Wait(reason, /* isUnderWay= */ true);
     }
   }
@@ -94,11 +94,13 @@ public final class RoleChanges {
               other.withHistory(history).withPeer(standbyNodes).withPreviousStandby(previous)));
     }
     if (own.isPaired()) {
-      return own.peer().equals(primaryNodes)
+      return own.peer().equals(primaryNodes) && !own.succession().isReleased()
           ? findDeficit(standby)
               .<Step>map(Wait::ofChangeUnderWay)
-              .orElseGet(() -> planRelease(primary))
-          : new ChangeStandby(ReplicationChange.of(standby.layout(), own.withPeer(primaryNodes)));
+              .orElseGet(() -> planEndOfReplacement(primary))
+          : new ChangeStandby(
+              ReplicationChange.of(
+                  standby.layout(), own.withPeer(primaryNodes).withRelease(false)));
     }
     if (termKey == LogHistory.NO_KEY) {
       return new Wait("no layout server of the primary knows the key of its terms");
@@ -109,7 +111,7 @@ public final class RoleChanges {
   }
 
   /** A primary without a lease may have been replaced by its previous standby. */
-  private static Step planRelease(ClusterStatus primary) {
+  private static Step planEndOfReplacement(ClusterStatus primary) {
     Replication replication = primary.layout().getReplication();
     if (!replication.succession().hasPreviousStandby()) {
       return new Finish();
@@ -121,6 +123,27 @@ public final class RoleChanges {
         : Wait.ofChangeUnderWay(
             "the primary keeps its previous standby while it is not available: "
                 + primary.problems());
+  }
+
+  /**
+   * Makes {@code standby} refuse a failover. Only a command does that, because a standby cannot
+   * tell an old layout of its primary from a release.
+   *
+   * @param plannedRole the primary's when the command decided to give up that standby
+   */
+  public static Step planRelease(Layout standby, Layout primary, Replication plannedRole) {
+    Replication own = standby.getReplication();
+    if (!primary.getReplication().hasSameRole(plannedRole)) {
+      return new Refuse("another command has changed the primary");
+    }
+    if (standby.isPrimary()) {
+      return new Refuse("it has been promoted");
+    }
+    return own.peer().logId() != primary.logId()
+            || own.succession().isReleased()
+            || standby.clusterVersion() < RoleLease.FIRST_VERSION
+        ? new Finish()
+        : new ChangeStandby(ReplicationChange.of(standby, own.withRelease(true)));
   }
 
   /** Plans {@code standby stop}. */
@@ -169,6 +192,10 @@ public final class RoleChanges {
     }
     if (primary.history().awaitsRestore()) {
       return new Refuse(AWAITED_RESTORE_DETAIL);
+    }
+    if (other.succession().hasPreviousStandby()) {
+      return new Refuse(
+          "the primary still has its previous standby; run 'sealstore standby start' again");
     }
     if (primary.clusterVersion() < layout.clusterVersion()) {
       return new Refuse(
