@@ -21,6 +21,7 @@ import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.store.ChangeCursor;
 import io.sealstore.transaction.store.ColdPartitions;
 import io.sealstore.transaction.store.PartialStore;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -197,11 +198,14 @@ public final class Checkpoints implements PartitionSource {
   }
 
   @Override
-  public @Nullable Runnable tryHoldPartition(long partitionHash) {
-    Runnable release = getEvictor().getLoader().tryHoldPartition(partitionHash);
-    if (release != null) {
-      requestPartition(partitionHash);
-    }
+  public int countAdmittedPartitions(List<Long> partitionHashes) {
+    return getEvictor().getLoader().countAdmittedPartitions(partitionHashes);
+  }
+
+  @Override
+  public Runnable holdPartition(long partitionHash) {
+    Runnable release = getEvictor().getLoader().holdPartition(partitionHash);
+    requestPartition(partitionHash);
     return release;
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads evicted partitions: for reads, for their deferred writes, before their records expire, and
@@ -104,17 +103,26 @@ final class ColdLoader {
     return metrics.getCounter("reader_file_scans", "Ranges of evicted buckets that were loaded");
   }
 
-  /** See {@link PartitionSource#tryHoldPartition}. It starts no lookup. */
-  @Nullable Runnable tryHoldPartition(long partitionHash) {
-    long sizeBytes = partitions.getMaxLoadBytes(partitionHash);
-    boolean hasRoom =
-        hasRoomBeyondLimit()
-            ? shares.hasRoom(Use.READ, sizeBytes)
-            : shares.getReservedBytes(Use.READ) == 0;
-    // So no read omits a partition that only a restore has yet to load, as of a system table.
-    return hasRoom || sizeBytes == 0 || shares.isHeld(partitionHash)
-        ? shares.holdPartition(partitionHash, sizeBytes)
-        : null;
+  /** See {@link PartitionSource#countAdmittedPartitions}. */
+  int countAdmittedPartitions(List<Long> partitionHashes) {
+    long freeBytes = hasRoomBeyondLimit() ? Math.max(0, shares.getFreeBytes(Use.READ)) : 0;
+    long reservedBytes = shares.getReservedBytes(Use.READ);
+    long sizeBytes = 0;
+    for (int index = 0; index < partitionHashes.size(); index++) {
+      long hash = partitionHashes.get(index);
+      // A partition that only a restore has yet to load, as of a system table, has no size.
+      sizeBytes += shares.isHeld(hash) ? 0 : partitions.getMaxLoadBytes(hash);
+      if (sizeBytes > freeBytes) {
+        // Each part costs a round trip, so it waits for at least half of the share.
+        return reservedBytes == 0 ? Math.max(1, index) : reservedBytes <= freeBytes ? index : 0;
+      }
+    }
+    return partitionHashes.size();
+  }
+
+  /** See {@link PartitionSource#holdPartition}. It starts no lookup. */
+  Runnable holdPartition(long partitionHash) {
+    return shares.holdPartition(partitionHash, partitions.getMaxLoadBytes(partitionHash));
   }
 
   /** Loads the evicted partition with {@code partitionHash} for a read. */

@@ -1,17 +1,18 @@
 package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.protocol.BucketRange;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** Loads what reads need from the checkpoint files. Under overload it drops requests. */
 public interface PartitionSource {
   /**
-   * Asks for the partition with {@code partitionHash}, which is not resident. Once loaded, it stays
-   * until the caller runs the result.
-   *
-   * @return null if the reads' share of the memory has no room for it yet
+   * Returns how many of the distinct {@code partitionHashes}, which one read lacks, the reads'
+   * share of the memory has room for. At 0, the read waits.
    */
-  @Nullable Runnable tryHoldPartition(long partitionHash);
+  int countAdmittedPartitions(List<Long> partitionHashes);
+
+  /** Asks for an admitted partition. Once loaded, it stays until the caller runs the result. */
+  Runnable holdPartition(long partitionHash);
 
   /**
    * Makes a partition that a restore has yet to load resident, if its files are known to lack it.

@@ -241,20 +241,23 @@ final class ColdReads {
     return read.waiter.withRequest(query.withSkippedIndexes(skippedIndexes));
   }
 
-  /** Returns false if the share has no room for the first missing partition. */
+  /** Returns false if the read has to wait for room in the share. */
   private boolean tryHoldPartitions(ShardState state, HeldRead read) {
-    read.holds = new LinkedHashMap<>();
-    for (Key key : read.listRemainingKeys()) {
-      long hash = key.getPartitionHash();
-      if (!state.isResident(hash) && !read.holds.containsKey(hash)) {
-        Runnable release = source.get().tryHoldPartition(hash);
-        if (release == null) {
-          return !read.holds.isEmpty();
-        }
-        read.holds.put(hash, release);
-      }
+    List<Long> hashes =
+        read.listRemainingKeys().stream()
+            .map(Key::getPartitionHash)
+            .filter(hash -> !state.isResident(hash))
+            .distinct()
+            .toList();
+    if (hashes.isEmpty()) {
+      return true;
     }
-    return true;
+    int count = source.get().countAdmittedPartitions(hashes);
+    read.holds = new LinkedHashMap<>();
+    for (long hash : hashes.subList(0, count)) {
+      read.holds.put(hash, source.get().holdPartition(hash));
+    }
+    return count > 0;
   }
 
   /** A read set states when its records expire, except for those that its pin has kept. */
