@@ -76,6 +76,23 @@ class EvictableMemoryScenarioTest {
     cluster.waitForResult(commit);
   }
 
+  /** The reader sees no manifest, so it stays above its limit. */
+  @Test
+  void acceptsPutsWhileReaderThatLacksMemoryIsCutOffFromLog() {
+    SimulatedNode reader = readers.getLast();
+    MessageRule heldDigests = cluster.holdMessages(DigestReply.class);
+    var _ = putRecords();
+    cluster.waitUntil(
+        () -> reader.getMetric("reader_used_bytes") > 2 * LIMIT_BYTES, Duration.ofSeconds(1));
+    List<String> storageIds = cluster.getSpec().topology().getNodeIds(Role.STORAGE);
+    var _ = cluster.getNetwork().blockLinks(storageIds, List.of(reader.getId()));
+    heldDigests.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(reader.getMetric("reader_used_bytes")).isGreaterThan(LIMIT_BYTES * 9 / 8);
+    cluster.waitForResult(putRecord(Key.of("seats", "a"), 1));
+  }
+
   /** A reader writes no checkpoint before it has loaded its shard. */
   @Test
   void refusesPutsAsOverloadWhileLoadingReadersLackMemory() {

@@ -2,6 +2,7 @@ package io.sealstore.transaction.gateway.read;
 
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Validity;
 
 /**
@@ -26,6 +27,8 @@ public final class RemoteReader {
 
   /** Long enough that a busy reader is still protected, while a dead one stops blocking puts. */
   private static final int MEMORY_REPORT_EXPIRY_POLLS = 250;
+
+  private static final long MAX_STALLED_TICKS = Timing.MAX_LAG_NANOS / Timing.TICK_NANOS;
 
   public final String nodeId;
   final Peer peer;
@@ -57,6 +60,12 @@ public final class RemoteReader {
 
   /** The ticks since this reader last served and answered. */
   long unresponsiveTickCount;
+
+  /** Whether it reports that it applies no log. Refusing puts would not relieve its memory. */
+  private boolean isStalled;
+
+  private long stalledSnapshot;
+  private long stalledTickCount;
 
   int callCount;
 
@@ -97,6 +106,9 @@ public final class RemoteReader {
   void updateLag(SnapshotHistory history) {
     int pollCount = history.countLagPolls(snapshot);
     lagPollCount = hasNewReport || !isResponsive() ? pollCount : Math.min(lagPollCount, pollCount);
+    stalledTickCount = pollCount > 0 && snapshot == stalledSnapshot ? stalledTickCount + 1 : 0;
+    stalledSnapshot = snapshot;
+    isStalled = stalledTickCount >= MAX_STALLED_TICKS && (isStalled || hasNewReport);
     hasNewReport = false;
   }
 
@@ -114,11 +126,11 @@ public final class RemoteReader {
   }
 
   boolean refusesPuts() {
-    return isMemoryFull && unansweredPollCount <= MEMORY_REPORT_EXPIRY_POLLS;
+    return isMemoryFull && !isStalled && unansweredPollCount <= MEMORY_REPORT_EXPIRY_POLLS;
   }
 
   boolean slowsPuts() {
-    return slowdownPercent > 0 && unansweredPollCount <= MEMORY_REPORT_EXPIRY_POLLS;
+    return slowdownPercent > 0 && !isStalled && unansweredPollCount <= MAX_STALLED_TICKS;
   }
 
   boolean isHealthierThan(RemoteReader other) {
