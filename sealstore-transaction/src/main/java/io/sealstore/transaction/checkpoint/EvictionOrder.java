@@ -31,6 +31,9 @@ final class EvictionOrder {
   private double room = 1;
   private boolean lacksUnreadPartitions;
 
+  /** Then no read keeps its partition, or reads would make the shard refuse puts. */
+  private boolean isOverfull;
+
   EvictionOrder(BucketRange buckets, EvictionSettings settings) {
     this.settings = settings;
     this.references = new ReferenceBits(buckets, settings.cacheBytes());
@@ -53,6 +56,7 @@ final class EvictionOrder {
   boolean setUsedBytes(long usedBytes) {
     double share = usedBytes / (double) settings.cacheBytes();
     room = Math.clamp((ZERO_AGE_SHARE - share) / (ZERO_AGE_SHARE - MAX_AGE_SHARE), 0, 1);
+    isOverfull = share > 1;
     long previousNanos = ageNanos;
     ageNanos = (long) (room * room * settings.getMaxAgeNanos());
     return ageNanos == 0 && previousNanos > 0;
@@ -82,7 +86,8 @@ final class EvictionOrder {
   }
 
   boolean wasRead(long partitionHash, boolean includesFirstLoad) {
-    return getReadAgeNanos() > 0
+    return !isOverfull
+        && getReadAgeNanos() > 0
         && (references.wasUsed(partitionHash)
             || (includesFirstLoad && references.wasLoaded(partitionHash)));
   }
