@@ -17,6 +17,10 @@ const WEB_STREAM_FRAME = /node:internal\/(webstreams|deps\/undici)|eosWeb/;
 const RUNTIME_FRAME = /[( ]node:|\(<anonymous>\)/;
 const LIBRARY_FRAME = /[/\\]node_modules[/\\]/;
 
+const IGNORES_REJECTIONS = /--unhandled-rejections[= ](warn|none)( |$)/.test(
+  [process.env.NODE_OPTIONS, ...process.execArgv].join(" "),
+);
+
 interface PromiseState {
   readonly tracker: WorkTracker;
   /** The order of creation. */
@@ -27,6 +31,13 @@ interface PromiseState {
   readonly creator?: Promise<unknown>;
   /** From Error.captureStackTrace, which formats it at the first use. */
   stack?: string;
+}
+
+/** Consecutive promises that one continuation has created. */
+interface IndexRange {
+  readonly creator?: Promise<unknown>;
+  readonly firstIndex: number;
+  readonly lastIndex: number;
 }
 
 const currentTracker = new AsyncLocalStorage<WorkTracker | undefined>();
@@ -43,6 +54,8 @@ export function runUntracked<Result>(run: () => Result): Result {
 /** Detects a missing `await` in one run of a function, from the promises that it and its callees create. */
 export class WorkTracker {
   readonly #pendingStates = new Set<PromiseState>();
+  /** Of the promises without a parent, with the continuation that was running and the newest promise. */
+  readonly #settlements: { state: PromiseState; settler?: PromiseState; lastIndex: number }[] = [];
   readonly #unhandledErrors: unknown[] = [];
   #promiseCount = 0;
   #isOpen = true;
@@ -81,6 +94,7 @@ export class WorkTracker {
   close(): void {
     this.#isOpen = false;
     this.#pendingStates.clear();
+    this.#settlements.length = 0;
     if (--openTrackerCount === 0) {
       removeHooks();
     }
@@ -92,27 +106,36 @@ export class WorkTracker {
     // The result of a race has no parent. While it is pending, no argument of that call has lost.
     const undecidedCalls = new Set(raceStates.filter((state) => !state.parent).map(formatCall));
     const loserStates = raceStates.filter((state) => !undecidedCalls.has(formatCall(state)));
-    // No hook shows what an async function awaits, so a loser includes all that was created together with it.
-    const lastIndexesByCreator = new Map<Promise<unknown> | undefined, number>();
-    for (const loserState of loserStates) {
-      for (let state: PromiseState | undefined = loserState; state; state = findState(state.parent)) {
-        if (this.#pendingStates.has(state)) {
-          lastIndexesByCreator.set(state.creator, loserState.index);
-        }
-      }
+    if (loserStates.length === 0) {
+      return states;
     }
-    return states.filter((pendingState) => {
-      for (
-        let state: PromiseState | undefined = pendingState;
-        state?.tracker === this;
-        state = findState(state.creator)
-      ) {
-        if (state.index <= (lastIndexesByCreator.get(state.creator) ?? -1)) {
-          return false;
-        }
-      }
-      return true;
-    });
+    const endedCalls = this.#listEndedCalls();
+    const steps = loserStates.flatMap((loser) =>
+      listAncestors(loser, "parent")
+        .filter((state) => this.#pendingStates.has(state))
+        .map((state) => ({ state, creator: state.creator, firstIndex: 0, lastIndex: loser.index })),
+    );
+    // No hook shows what an async function awaits, so a loser includes all that was created in the same step, except
+    // by async functions that have ended, such as the winner.
+    const isPartOfLoser = (state: PromiseState) =>
+      steps.some(
+        (step) =>
+          containsState(step, state) &&
+          !endedCalls.some((call) => containsState(call, state) && !containsState(call, step.state)),
+      );
+    return states.filter((state) => !listAncestors(state, "creator").some(isPartOfLoser));
+  }
+
+  /** Returns what each async function that has ended had created before its first `await`. */
+  #listEndedCalls(): IndexRange[] {
+    // A function that has returned a pending promise counts as settled, but its continuations are still pending.
+    const awaitedStates = new Set([...this.#pendingStates].map((state) => findState(state.parent)));
+    return this.#settlements
+      .filter(({ state }) => !awaitedStates.has(state) && isAsyncFunctionResult(state))
+      .map(({ state, settler, lastIndex }) => {
+        const firstAwait = settler && listAncestors(settler, "creator", state.index + 1).at(-1);
+        return { creator: state.creator, firstIndex: state.index, lastIndex: firstAwait?.index ?? lastIndex };
+      });
   }
 
   /** Returns the function that removes them. */
@@ -127,8 +150,12 @@ export class WorkTracker {
       },
       settled: (promise) => {
         const state = findState(promise);
-        if (state) {
-          state.tracker.#pendingStates.delete(state);
+        if (state === undefined) {
+          return;
+        }
+        if (state.tracker.#pendingStates.delete(state) && !state.parent) {
+          const lastIndex = state.tracker.#promiseCount - 1;
+          state.tracker.#settlements.push({ state, settler: findState(runningContinuation), lastIndex });
         }
       },
     });
@@ -142,7 +169,7 @@ export class WorkTracker {
     const handleException = (error: unknown, origin: string) =>
       origin === "unhandledRejection" && recordError(currentTracker.getStore(), error);
     // The first listener would keep an unhandled rejection from ending the process.
-    if (process.listenerCount("unhandledRejection") > 0) {
+    if (IGNORES_REJECTIONS || process.listenerCount("unhandledRejection") > 0) {
       process.on("unhandledRejection", handleRejection);
     }
     process.on("uncaughtExceptionMonitor", handleException);
@@ -170,6 +197,29 @@ function isApplicationWork(state: PromiseState): boolean {
   const frame = getCallerFrames(state).find((next) => !RUNTIME_FRAME.test(next));
   const runsCode = state.parent !== undefined || isCreatedBy(state, RUNTIME_FRAME);
   return runsCode && frame !== undefined && !LIBRARY_FRAME.test(frame);
+}
+
+/** Every other promise without a parent is created by a built-in function. */
+function isAsyncFunctionResult(state: PromiseState): boolean {
+  const frames = String(state.stack).split("\n").slice(1);
+  return !frames.find((frame) => !frame.includes("node:internal/promise_hooks"))?.includes("(<anonymous>)");
+}
+
+function containsState(range: IndexRange, state: PromiseState): boolean {
+  return range.creator === state.creator && range.firstIndex <= state.index && state.index <= range.lastIndex;
+}
+
+/** Starts with `firstState`, and ends before a promise of another function, or one below `minIndex`. */
+function listAncestors(firstState: PromiseState, link: "parent" | "creator", minIndex = 0): PromiseState[] {
+  const states = [];
+  for (
+    let state: PromiseState | undefined = firstState;
+    state?.tracker === firstState.tracker && state.index >= minIndex;
+    state = findState(state[link])
+  ) {
+    states.push(state);
+  }
+  return states;
 }
 
 function formatCall(state: PromiseState): string {

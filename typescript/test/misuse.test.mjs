@@ -99,7 +99,11 @@ for (const [name, startWork] of Object.entries(UNAWAITED_WORK)) {
   });
 }
 
-for (const eventName of ["unhandledRejection", "uncaughtException"]) {
+for (const [eventName, mode] of [
+  ["unhandledRejection", "throw"],
+  ["uncaughtException", "throw"],
+  ["warning", "warn"],
+]) {
   test(`commits nothing if work that is not awaited fails before its write, with a listener of ${eventName}`, async (context) => {
     const client = connectClient(context);
     const { partition, createKey } = createPartition();
@@ -113,7 +117,12 @@ for (const eventName of ["unhandledRejection", "uncaughtException"]) {
     await client.runTransaction(transfer).catch((error) => console.log(error.message));
     client.close();`;
 
-    const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]);
+    const { stdout } = await promisify(execFile)(process.execPath, [
+      `--unhandled-rejections=${mode}`,
+      "--input-type=module",
+      "--eval",
+      program,
+    ]);
 
     assert.equal(stdout, "no such account\n");
     assert.equal(await readText(client, createKey("from")), undefined);
@@ -145,6 +154,14 @@ const PRICE_LOOKUPS = {
     const addTimeout = (promise) => Promise.race([promise, sleepLong().then(throwTimeout)]);
     return Promise.any([addTimeout(fetchPrice()), addTimeout(sleepLong())]);
   },
+  "an async function that returns a timer": async () => {
+    const startTimeout = async () => (await setTimeout(1)) ?? sleepLong();
+    return Promise.race([setTimeout(20, "80"), startTimeout()]);
+  },
+  "a race within the winner": () => {
+    const lookUpPrice = async () => await Promise.race([fetchPrice(), sleepLong().then(throwTimeout)]);
+    return Promise.race([lookUpPrice(), sleepLong().then(throwTimeout)]);
+  },
   "an event": () => Promise.race([fetchPrice(), once(new EventEmitter(), "close")]),
   "two fetches": () => Promise.any([fetch(`${GATEWAY_URL}/ready`), fetch(`${GATEWAY_URL}/ready`)]).then(fetchPrice),
   "a caught error of a loop": async () => {
@@ -171,6 +188,25 @@ for (const [name, lookUpPrice] of Object.entries(PRICE_LOOKUPS)) {
     await client.runTransaction(async (transaction) => transaction.put(key, await lookUpPrice()));
 
     assert.equal(await readText(client, key), "80");
+  });
+}
+
+for (const readCount of [0, 1, 2]) {
+  test(`commits nothing if an await is missing in the winner of a race, after readCount=${readCount}`, async (context) => {
+    const client = connectClient(context);
+    const [from, to] = ["from", "to"].map(createPartition().createKey);
+    const transfer = async (transaction) => {
+      for (let count = 0; count < readCount; count++) await transaction.get(from);
+      transaction.put(from, "-5");
+      setTimeout(50).then(tryCall(() => transaction.put(to, "5")));
+    };
+
+    await assert.rejects(
+      client.runTransaction((transaction) => Promise.race([transfer(transaction), sleepLong().then(throwTimeout)])),
+      /must await all of its work/,
+    );
+
+    assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
   });
 }
 
