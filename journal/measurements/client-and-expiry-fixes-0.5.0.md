@@ -24,7 +24,7 @@ Each has a [reproduction](../../checks/reproductions).
 
 In the last run, three calls near a clock jump got `CONFLICT` without a key. Two of them were examined: each message blamed an expiry, but neither had read an expiring record.
 
-`checks/lifetime-keys` made 3,134 calls on new servers and 2,209 on those of 0.4.0, with clients of both. Only the old clients committed after a refusal.
+`checks/lifetime-keys` made 3,134 calls on new servers and 2,149 on those of 0.4.0, with clients of both. Only the old clients committed after a refusal.
 Three runs of puts into evicted partitions exceeded a table's quota by at most 0.2 s of writes. A gateway that restarted without a quorum returned no expired hold.
 
 ## The arguments that no fix is possible
