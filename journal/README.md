@@ -198,6 +198,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [A trial of permissions, quotas and the TypeScript client](measurements/access-and-typescript-trial.md)
 - [A trial of stripe removal, named feeds and erasure](measurements/feeds-and-stripes-trial.md)
 - [A trial of the standby](measurements/standby-trial.md)
+- [The fixes of restores, roles and commands on real processes](measurements/fixes-of-restores-and-roles.md)
 - [A trial of eviction](measurements/eviction-trial.md)
 - [Eviction together with the procedures](measurements/eviction-with-procedures.md)
 - [A trial of early reads, the first change and payments on own writes](measurements/early-reads-trial.md)
