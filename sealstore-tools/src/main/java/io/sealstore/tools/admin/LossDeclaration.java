@@ -119,8 +119,8 @@ public final class LossDeclaration {
             .map(DeclareLostReply::refusal)
             .toList();
     Optional<String> refusal = refusals.stream().filter(text -> !text.isEmpty()).findFirst();
-    mayBeAccepted |= refusals.contains("");
     if (refusal.isPresent()) {
+      mayBeAccepted = refusals.contains("");
       throw new IllegalArgumentException(refusal.get());
     }
     return Redundancy.findProblem(status).or(() -> Optional.of("the epoch has not changed"));
