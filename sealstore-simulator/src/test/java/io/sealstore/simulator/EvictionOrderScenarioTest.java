@@ -61,6 +61,29 @@ class EvictionOrderScenarioTest {
     assertThat(hotLookupCount).isZero();
   }
 
+  /** Each hold is deleted after 10 s, and the tombstones of as many would fill the memory. */
+  @Test
+  void discardsTombstonesBeforeRecentInserts() {
+    int liveCount = 95;
+    SimulatedNode reader = cluster.getNodes(Role.READER).getFirst();
+    for (int index = RECORD_COUNT; index < 2 * RECORD_COUNT; index++) {
+      Key newKey = createKey(index);
+      Key oldKey = createKey(index - liveCount);
+      boolean isOldHold = index >= RECORD_COUNT + liveCount;
+      commitWrites(writes -> {
+        writes.put(newKey, new byte[VALUE_BYTES]);
+        if (isOldHold) {
+          writes.delete(oldKey);
+        }
+      });
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    // The slices of full files briefly fill the memory, which evicts a few holds.
+    assertThat(countLookups()).isLessThan(RECORD_COUNT / 10);
+    assertThat(reader.getMetric("reader_used_bytes")).isLessThan(LIMIT_BYTES * 95 / 100);
+  }
+
   private void readRecords(int fromIndex, int toIndex) {
     List<Key> keys =
         IntStream.range(fromIndex, toIndex).mapToObj(index -> createKey(index)).toList();
