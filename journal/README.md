@@ -66,6 +66,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [What a restarted reader loads first](decisions/restore-order.md)
 - [Lookups, scans and the loop of a loading reader](decisions/file-loading.md)
 - [Readers evict whole partitions](decisions/eviction.md)
+- [The order of eviction](decisions/eviction-order.md)
 - [Each use of loading has a share of a reader's memory](decisions/reader-memory-shares.md)
 - [Checkpoints are incremental files](decisions/checkpoint-files.md)
 - [One deadline for every checkpoint](decisions/checkpoint-pace.md)

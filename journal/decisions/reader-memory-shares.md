@@ -32,7 +32,7 @@ Each use also has its own lookups and scans. Old versions, and the heap, have se
 
 - **That a share bounds what reads leave behind.** The hand passed a partition while its read held it, and came back only with the next whole pass. Random runs reached 133%. Above the limit, the end of each load now makes those buckets due again.
 - **That a read should keep its resident partitions while it waits.** Two clients that read the same keys would keep all of them. A read holds only what it loads, and omits what has left meanwhile.
-- **That recently read partitions may stay while a checkpoint can free others.** They took 14 of 24 random runs above 125%, with puts refused. Above the limit, no read keeps its partition.
+- **That recently read partitions may stay while a checkpoint can free others.** They took 14 of 24 random runs above 125%, with puts refused. Above the limit, a read keeps its partition only [after a bulk load](eviction-order.md).
 
 ## What remains
 

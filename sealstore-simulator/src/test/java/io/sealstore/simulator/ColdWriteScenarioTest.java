@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes to evicted partitions stay deferred until the readers have loaded those partitions. */
 class ColdWriteScenarioTest {
@@ -190,6 +191,18 @@ class ColdWriteScenarioTest {
   }
 
   @Test
+  void commitsPutsBesideResidentWrites() {
+    assertThat(countRefusedPuts(RESIDENT_PARTITION_COUNT)).isZero();
+  }
+
+  /** Each write keeps its whole partition in memory until a checkpoint. */
+  @Test
+  @ExpectedToFail(value = "data-beyond-memory-collapses", withExceptions = AssertionError.class)
+  void commitsPutsBesideColdWrites() {
+    assertThat(countRefusedPuts(PARTITION_COUNT)).isZero();
+  }
+
+  @Test
   void readsAfterCheckpointWithKilledReplica() {
     assertThat(measureReadAfterCheckpoint(SimulatedNode::kill)).isLessThan(Duration.ofSeconds(4));
   }
@@ -261,6 +274,23 @@ class ColdWriteScenarioTest {
         client.runReadOnly(
             OPTIONS.withTimeout(Duration.ofSeconds(50)), view -> view.get(createKey(0, "large"))));
     return Duration.ofNanos(cluster.getSimulation().getNanoTime() - startNanos);
+  }
+
+  /** The counted puts overwrite one record, which stays resident. */
+  private long countRefusedPuts(int partitionCount) {
+    cluster
+        .getNodes(Role.STORAGE)
+        .forEach(node -> node.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ofMillis(20)));
+    commitRepeatedly(partitionCount);
+    AsyncSealstoreClient other = cluster.connectClient().getApi();
+    Key key = createKey(PARTITION_COUNT, "small");
+    List<CompletableFuture<?>> results = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      results.add(
+          other.commitConditionally(OPTIONS, List.of(), writes -> writes.put(key, new byte[1])));
+      cluster.runFor(COMMIT_INTERVAL);
+    }
+    return results.stream().filter(CompletableFuture::isCompletedExceptionally).count();
   }
 
   private Duration measureMaxDigestDelay(int partitionCount, BucketRange buckets) {

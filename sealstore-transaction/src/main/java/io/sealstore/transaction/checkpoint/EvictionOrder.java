@@ -19,6 +19,12 @@ final class EvictionOrder {
   /** Running transactions keep their snapshots. */
   private static final long MIN_TOMBSTONE_AGE_NANOS = Timing.READ_TIMEOUT_NANOS;
 
+  /**
+   * With this share of the cache size in dirty and unread partitions, as after a bulk load, a
+   * checkpoint ends an excess of as much. Evicting read partitions would only delay that.
+   */
+  private static final double BULK_SHARE = 0.125;
+
   /** While the memory has unread partitions, the age of reads stays at this part of the maximum. */
   private static final double MIN_READ_AGE_SHARE = 1.0 / 6;
 
@@ -53,10 +59,11 @@ final class EvictionOrder {
   }
 
   /** Returns whether the age has just fallen to 0, so that any partition may go. */
-  boolean setUsedBytes(long usedBytes) {
+  boolean setUsedBytes(long usedBytes, long unreadDirtyBytes) {
     double share = usedBytes / (double) settings.cacheBytes();
     room = Math.clamp((ZERO_AGE_SHARE - share) / (ZERO_AGE_SHARE - MAX_AGE_SHARE), 0, 1);
-    isOverfull = share > 1;
+    isOverfull =
+        share > (unreadDirtyBytes >= BULK_SHARE * settings.cacheBytes() ? 1 + BULK_SHARE : 1);
     long previousNanos = ageNanos;
     ageNanos = (long) (room * room * settings.getMaxAgeNanos());
     return ageNanos == 0 && previousNanos > 0;

@@ -375,7 +375,8 @@ final class Evictor {
     if (pressure != Pressure.HIGH) {
       var _ = order.setLacksUnreadPartitions(false);
     }
-    if (order.setUsedBytes(usedBytes) || pressure.minShare > previous.minShare) {
+    if (order.setUsedBytes(usedBytes, kept.getUnusedDirtyBytes())
+        || pressure.minShare > previous.minShare) {
       startFullPass();
     }
   }
