@@ -19,8 +19,9 @@ if the new one has caught up and the primary is available. The command first has
 And a primary that died just after its last step left the previous standby unaware (standby-interrupted-release-allows-two-primaries). The command's own step replaced the inference.
 
 **What no protocol can do.** A standby that the command cannot reach has the state of one that was never released. If the primary kept waiting for it, a dead standby could never be replaced. So the operator must not promote it.
-If a second replacement begins before the first has finished, the primary keeps the oldest standby, which is the complete one.
+The same holds after a `standby stop` that was killed between its two steps, because a repeat no longer finds that standby in the layout.
+A second replacement is refused until the first has finished. It used to drop the newer standby, which could be promoted (standby-second-replacement-allows-two-primaries, by an independent tester, a model).
 
 **Cost.** One more epoch change per replacement. Until then `status` lists a problem, and a restart of all layout servers needs the previous standby or `standby stop`.
 
-**Tests.** In `ReturningPrimaryScenarioTest`, `needsPreviousStandbyUntilItsReplacementHasFinished`, `needsOnlyNewStandbyAfterReplacement` and `promotesReleasedStandbyOnlyAfterItsNextStart`. `StandbyReplacementTest`. `standby_return_model.pml` has two mutants for it.
+**Tests.** In `ReturningPrimaryScenarioTest`, `needsPreviousStandbyUntilItsReplacementHasFinished`, `refusesThirdStandbyDuringReplacement`, `needsOnlyNewStandbyAfterReplacement` and `promotesReleasedStandbyOnlyAfterItsNextStart`. `StandbyReplacementTest`. `standby_return_model.pml` has two mutants for it.

@@ -320,6 +320,20 @@ class ReturningPrimaryScenarioTest {
   }
 
   @Test
+  void refusesThirdStandbyDuringReplacement() {
+    changeToSilentStandby();
+    Layout layout = first.getLayout();
+    RemoteCluster peer = layout.getReplication().peer();
+    var previous = new RemoteCluster("fourth", peer.logId() + 1, peer.tolerance(), peer.nodes());
+    var change =
+        ReplicationChange.of(layout, layout.getReplication().withPreviousStandby(previous));
+    pair.sendChange(second, new RoleChanges.ChangePrimary(change));
+    first.runFor(Duration.ofSeconds(1));
+
+    assertThat(pair.planStart()).isInstanceOf(RoleChanges.Refuse.class);
+  }
+
+  @Test
   void needsOnlyNewStandbyAfterReplacement() {
     changeToSilentStandby();
     pair.startStandby();

@@ -81,6 +81,12 @@ public final class RoleChanges {
     }
     Replication own = standby.layout().getReplication();
     Replication other = primary.layout().getReplication();
+    if (other.succession().hasPreviousStandby()
+        && other.listStandbys().stream()
+            .noneMatch(known -> known.logId() == standbyNodes.logId())) {
+      return new Refuse(
+          "the primary has two standbys during an unfinished replacement; run 'sealstore standby start' for one of them, or 'sealstore standby stop'");
+    }
     if (!other.peer().equals(standbyNodes)) {
       SharedHistory history =
           other.isPaired() ? other.history() : other.history().withId(primary.layout().logId());
