@@ -17,6 +17,10 @@ A second window per session for cold reads was tried first. A new connection's e
 
 The two replacements of the sequencer in that run were not traced. No cold request enters that decision, since probes read an absent key, and no epoch changed in the runs after the fix.
 
+**Measured** on real processes with 4 busy CPUs, a limit of 48 MiB for 320 MB, and one client that sent 500 resident transactions and 15,000 cold reads a second. In two runs, 40% of the reads succeeded, the others got `OVERLOADED`, and none timed out.
+Of 6,000 resident transactions, 5,960 and 5,989 committed, and the gateway refused nothing for its delay. So the target of 90% is met, and that of no refusal is missed: the loads took the readers just above their limit, which slows puts as soon as any byte is dirty.
+An untried fix is to slow puts only once the dirty bytes explain the excess. The simulator evicts without delay, so no test shows this yet. A client of `2b3a38ff` read 12,000 cold records from that cluster without an error.
+
 **Cost.** One more message per cold request on each hop. Cold reads that would have waited for seconds now fail after the client's few retries.
 
 **Tests.** `ColdOverloadScenarioTest`, in which 6,000 cold requests per second share a connection with other transactions, `EvictionOrderScenarioTest`, and `AdmissionControlTest.boundsUnreadRepliesToColdReads`.
