@@ -30,8 +30,17 @@ class StandbyReplacementTest {
       CommandResult start = runStandby(north, "start", "--primary=" + east.getClusterFile());
       assertThat(start.exitCode()).as(start.errorOutput()).isEqualTo(3);
       runStandby(north, "promote").assertFailure("still has its previous standby");
+      assertThat(
+              runCommand("table", "quota", "seat", "--bytes=1", "--config=" + east.getClusterFile())
+                  .assertUnconfirmed())
+          .contains("previous-standby/*");
       west.startNodes();
       runStandby(north, "start", "--primary=" + east.getClusterFile()).assertSuccess();
+      north.killNode("storage-1");
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(runStandby(east, "stop").exitCode()).isEqualTo(3);
+      }
+      north.startNodes();
       runStandby(east, "stop").assertSuccess();
       east.killNodes();
 

@@ -22,6 +22,9 @@ public final class PeerCluster implements AutoCloseable {
   /** Precedes the id of each of its nodes in the result of a command. */
   public static final String NODE_ID_PREFIX = "standby/";
 
+  /** Stands for the nodes of a standby whose replacement is unfinished. No command asks them. */
+  public static final String PREVIOUS_NODES = "previous-standby/*";
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   private final RemoteCluster cluster;

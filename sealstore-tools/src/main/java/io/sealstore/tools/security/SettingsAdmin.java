@@ -8,6 +8,7 @@ import io.sealstore.client.SealstoreException;
 import io.sealstore.client.inspect.TableSizes;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.Succession;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.tools.admin.ClusterAdmin;
@@ -183,7 +184,12 @@ public final class SettingsAdmin implements AutoCloseable {
     SettingsConfirmation confirmation = startConfirmation(version);
     List<String> names = new ArrayList<>();
     // Without a status, the layout nodes are unconfirmed too.
-    try (PeerCluster peer = admin.fetchNewestStatus().map(this::connectPeer).orElse(null)) {
+    Optional<ClusterStatus> status = admin.fetchNewestStatus();
+    status
+        .map(found -> found.layout().getReplication().succession())
+        .filter(Succession::hasPreviousStandby)
+        .ifPresent(_ -> names.add(PeerCluster.PREVIOUS_NODES));
+    try (PeerCluster peer = status.map(this::connectPeer).orElse(null)) {
       if (peer != null) {
         peer.fetchNodes()
             .ifPresentOrElse(

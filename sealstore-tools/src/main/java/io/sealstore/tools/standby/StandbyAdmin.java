@@ -98,22 +98,28 @@ public final class StandbyAdmin implements AutoCloseable {
   /** Ends the pairing of the primary that this object was created for. */
   public void stopStandby() throws IOException, InterruptedException {
     var statement = new StopStatement(System.nanoTime());
-    Replication role = standby.fetchStatus().layout().getReplication();
-    runSteps(
-        standby,
+    ClusterStatus first = standby.fetchStatus();
+    Replication role = first.layout().getReplication();
+    RoleCommand.Planner planner =
         () -> {
           long requestNanos = System.nanoTime();
           ClusterStatus status = standby.fetchStatus();
           return statement.planStop(status, requestNanos, System.nanoTime());
-        });
-    // Afterwards, because this command also ends an outage.
-    for (RemoteCluster former : role.listStandbys()) {
-      try {
-        releaseStandby(former, standby, role.withPeer(RemoteCluster.NONE));
-      } catch (IOException e) {
-        throw new IncompleteCommandException(
-            "the primary has no standby now, but " + e.getMessage(), e);
+        };
+    // A repeat finds no standby after the primary's change, so only an outage puts that first.
+    boolean isReleaseFirst = first.isAvailable() && role.hasStandby();
+    if (!isReleaseFirst) {
+      runSteps(standby, planner);
+    }
+    try {
+      for (RemoteCluster former : role.listStandbys()) {
+        releaseStandby(former, standby, isReleaseFirst ? role : role.withPeer(RemoteCluster.NONE));
       }
+      if (isReleaseFirst) {
+        runSteps(standby, planner);
+      }
+    } catch (IOException e) {
+      throw new IncompleteCommandException("the change has begun: " + e.getMessage(), e);
     }
   }
 
