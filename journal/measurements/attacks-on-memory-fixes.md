@@ -6,7 +6,7 @@ An independent tester (a model) read the fixes of eviction, loading, checkpoint 
 |---|---|---|
 | `checks/history` with eviction, seeds 901 to 903 | 84,145 calls, 106 faults | One `FORGOTTEN_WITHIN_LIFETIME` during a change of the shard count, which resembles the known issue and was not traced. 117 snapshots were refused before 33 s. |
 | `checks/eviction-operations` from 0.4.0, with inserts only, and with an erasure and a restore before `finalize` | 875,522 compared records | Passed |
-| `checks/checkpoint-revisions`: backups, restores, a new standby and its promotion | 9 comparisons of all records, 2 of table sizes | All equal. One of the runs passed as a whole; the others ended at a timeout or an error of the script. |
+| `checks/checkpoint-revisions`: backups, restores, a new standby and its promotion | 8 comparisons of all records, 2 of table sizes | All equal. One of the runs passed as a whole; the others ended at a timeout or an error of the script. |
 | Unsorted imports with repeated keys, counters, a small heap and an invalid line | 460,000 lines | Exact |
 | `backup --continuous` under cold writes | 20 s | The newest manifest was at most 2.5 s old. |
 
