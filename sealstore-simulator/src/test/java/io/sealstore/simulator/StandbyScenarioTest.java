@@ -25,10 +25,12 @@ import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication.Mode;
 import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.log.SignedTerm;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.ReplicationRequest;
 import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
+import io.sealstore.protocol.message.FileMessage.ReadFile;
 import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.PushEntry;
@@ -42,6 +44,7 @@ import io.sealstore.transaction.standby.RoleChanges;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -175,6 +178,29 @@ class StandbyScenarioTest {
     layouts.releaseMessages();
     assertThat(first.waitForResult(read).value().orElseThrow()).asString(UTF_8).isEqualTo("sold");
     healLink.run();
+  }
+
+  @Test
+  void readsFilesOfLaterManifestsWhileFirstIsStored() {
+    putSeat(client, "sold");
+    var _ = second.holdMessages(StoreFile.class);
+    Set<StoredFile> readFiles = new HashSet<>();
+    var _ =
+        first
+            .getNetwork()
+            .holdMessages(sent -> {
+              if (sent.receiverId().startsWith("storage")
+                  && sent.senderId().startsWith("peer-")
+                  && sent.message() instanceof ReadFile read) {
+                readFiles.add(read.file());
+              }
+              return false;
+            });
+
+    first.getOperator().sendRequest("reader-0", CheckpointRequest::new);
+    first.runFor(Duration.ofSeconds(5));
+
+    assertThat(readFiles).hasSizeGreaterThan(1);
   }
 
   @Test

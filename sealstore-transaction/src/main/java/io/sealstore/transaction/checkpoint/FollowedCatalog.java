@@ -51,6 +51,15 @@ public final class FollowedCatalog {
     return streamFiles(next).filter(file -> !heldFiles.contains(file)).distinct().toList();
   }
 
+  /** Returns the files that the manifest {@code entry} has not taken over from an earlier one. */
+  public static List<StoredFile> listUploadedFiles(byte[] entry) {
+    FileManifest manifest = CheckpointEntries.decodeManifest(entry);
+    return manifest.files().stream()
+        .map(CheckpointFile::stored)
+        .filter(file -> file.uploadOffset() >= manifest.header().startOffset())
+        .toList();
+  }
+
   /** No reader can replay from the start of such a manifest, so a later one outranks it. */
   private boolean isTrimmed(byte[] entry) {
     return CheckpointEntries.decodeManifestHeader(entry).startOffset() + 1 < trimOffset;

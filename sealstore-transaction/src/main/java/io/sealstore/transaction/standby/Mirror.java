@@ -100,6 +100,7 @@ final class Mirror {
       link.removeItem();
       item = link.peekItem();
     }
+    link.prefetchFiles();
     if (item != null && item.isGap() && target.getWatermark() == target.getNextOffset()) {
       requestChange(new ReplicationChange(layout.epoch(), replication, item.endOffset()));
     }

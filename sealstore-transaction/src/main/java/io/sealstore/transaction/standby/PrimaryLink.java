@@ -9,6 +9,7 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.RemoteCluster;
+import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.protocol.message.LogMessage.Release;
@@ -16,7 +17,12 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.RemoteConnection;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
+import io.sealstore.transaction.checkpoint.FollowedCatalog;
+import io.sealstore.transaction.format.EntryKind;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -51,6 +57,11 @@ final class PrimaryLink {
   private final Runnable onChange;
   private final Queue<Item> items = new ArrayDeque<>();
 
+  /** The suffix of {@link #items} that {@link #prefetchFiles} has not passed. */
+  private final Queue<Item> unscannedItems = new ArrayDeque<>();
+
+  private final Map<Long, Long> prefetchedChunkCountsByEndOffset = new HashMap<>();
+  private long prefetchedChunkCount;
   private long queuedBytes;
   private boolean isPaused;
   private long reportedTrimOffset;
@@ -116,10 +127,37 @@ final class PrimaryLink {
   }
 
   void removeItem() {
-    queuedBytes -= items.remove().getSizeBytes();
+    if (unscannedItems.size() == items.size()) {
+      unscannedItems.remove();
+    }
+    Item item = items.remove();
+    queuedBytes -= item.getSizeBytes();
+    Long chunkCount = prefetchedChunkCountsByEndOffset.remove(item.endOffset());
+    prefetchedChunkCount -= chunkCount == null ? 0 : chunkCount;
     if (isPaused && queuedBytes <= MAX_QUEUED_BYTES / 2) {
       isPaused = false;
       tailer.start(tailer.getNextOffset());
+    }
+  }
+
+  /**
+   * Reads the files of the queued manifests, in order and within the read-ahead. Otherwise each
+   * would cost a round trip, and an evicting primary writes them faster than that.
+   */
+  void prefetchFiles() {
+    for (Item item = unscannedItems.peek(); item != null; item = unscannedItems.peek()) {
+      byte[] entry = item.entry();
+      if (entry != null && EntryKind.of(entry) == EntryKind.FILE_MANIFEST) {
+        List<StoredFile> uploadedFiles = FollowedCatalog.listUploadedFiles(entry);
+        long chunkCount = uploadedFiles.stream().mapToLong(RemoteFiles::countChunks).sum();
+        if (prefetchedChunkCount + chunkCount > RemoteFiles.READ_AHEAD_CHUNK_COUNT) {
+          return;
+        }
+        prefetchedChunkCount += chunkCount;
+        prefetchedChunkCountsByEndOffset.put(item.endOffset(), chunkCount);
+        uploadedFiles.forEach(files::prefetchFile);
+      }
+      unscannedItems.remove();
     }
   }
 
@@ -150,6 +188,7 @@ final class PrimaryLink {
 
   private void addItem(Item item) {
     items.add(item);
+    unscannedItems.add(item);
     queuedBytes += item.getSizeBytes();
     if (queuedBytes >= MAX_QUEUED_BYTES) {
       isPaused = true;

@@ -18,7 +18,7 @@ final class RemoteFiles {
   private static final int CHUNK_BYTES = FileMessage.MAX_READ_BYTES;
 
   /** 300 MB/s with a round trip of 80 ms, and half the limit of three replicas' queues. */
-  private static final int READ_AHEAD_CHUNK_COUNT = 24;
+  static final int READ_AHEAD_CHUNK_COUNT = 24;
 
   private static final int MAX_CHUNK_COUNT = 3 * READ_AHEAD_CHUNK_COUNT;
   private static final byte[] NO_BYTES = {};
@@ -47,9 +47,19 @@ final class RemoteFiles {
   void readRange(StoredFile file, long position, int sizeBytes, Consumer<byte[]> onBytes) {
     copyChunks(file, position, ByteBuffer.allocate(sizeBytes), onBytes);
     long firstIndex = position / CHUNK_BYTES;
-    long endIndex =
-        Math.min(firstIndex + READ_AHEAD_CHUNK_COUNT, Math.ceilDiv(file.sizeBytes(), CHUNK_BYTES));
+    long endIndex = Math.min(firstIndex + READ_AHEAD_CHUNK_COUNT, countChunks(file));
     for (long index = firstIndex + 1; index < endIndex; index++) {
+      var _ = requestChunk(new ChunkId(file, index));
+    }
+  }
+
+  static long countChunks(StoredFile file) {
+    return Math.ceilDiv(file.sizeBytes(), CHUNK_BYTES);
+  }
+
+  /** Requests all of {@code file}, which must be within the read-ahead. */
+  void prefetchFile(StoredFile file) {
+    for (long index = 0; index < countChunks(file); index++) {
       var _ = requestChunk(new ChunkId(file, index));
     }
   }
