@@ -15,7 +15,7 @@ It needed up to 12,000 a second, and [the cluster collapsed](../bugs/readers/dat
 A read or write keeps its partition for an **age**, which falls quadratically from 60 s at 90% of the limit to 0 at 98% (`EvictionOrder`). The memory settles where the working set of that age fits.
 
 - Writes are dated by their positions, and reads by two periods of reference bits. The first load of a partition is no use, so a flood of cold reads displaces only its own partitions.
-- If the data exceeds the limit and the tombstones exceed 1/64 of it, they go sooner than partitions, but not before 3 s. That ends their snapshots.
+- If the data exceeds the limit and the tombstones exceed an eighth of it ([1/64 in the measurements below](../bugs/readers/eviction-deletes-end-snapshots.md)), they go sooner than partitions, but not before 3 s. That ends their snapshots.
 - While a checkpoint can free unread partitions, a read counts for 5 to 10 s. Above the limit it does not count, except up to 112.5% if an eighth of the limit is dirty and unread.
 
 ## Options

@@ -34,6 +34,19 @@ Each use also has its own lookups and scans. Old versions, and the heap, have se
 - **That a read should keep its resident partitions while it waits.** Two clients that read the same keys would keep all of them. A read holds only what it loads, and omits what has left meanwhile.
 - **That recently read partitions may stay while a checkpoint can free others.** They took 14 of 24 random runs above 125%, with puts refused. Above the limit, a read keeps its partition only [after a bulk load](eviction-order.md).
 
-## What remains
+## Measured
 
+With the reproductions, on 4 shared CPUs, at `954a1de3` and at `baeedc5e`, which also has [the new order of eviction](eviction-order.md). All of them pass.
+
+| Case | Before | After |
+|---|---|---|
+| One `getAll` of 200 MB, limit 64 MiB: highest use, and duration | 310%, 0.6 to 0.9 s | 97%, 1.0 to 2.1 s |
+| Bulk load, limit 32 MiB: use at its end, and commits | 246%, 1,176 with `MEMORY_FULL` | 111%, 744 with only `OVERLOADED` |
+| Restart after all holds have expired: highest use | 101% | 95% |
+| Cold reads of 100 keys beside inserts, limit 16 MiB, 2 CPUs: reads/s | 320 to 370 | 120 |
+
+The last row is a cost. A four times larger share did not change it. Recent inserts now stay until 95% or more, so the sweeps examine more, and checkpoints and their layers come twice as often.
+Evicting inserts from 85% on gave 320 reads/s before the new order, which keeps recent writes on purpose.
+
+## What remains
 A single commit, partition or bucket can exceed any share, because replay must apply it and each share must admit one.

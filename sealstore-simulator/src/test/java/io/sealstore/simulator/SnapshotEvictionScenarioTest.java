@@ -7,8 +7,10 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.TransactionOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,11 +36,61 @@ class SnapshotEvictionScenarioTest {
     assertThat(readAfterWrites(FITTING_LIMIT_BYTES, /* overwritesRecords= */ true)).isEmpty();
   }
 
+  /** The deleted records have 4% of the limit. */
+  @Test
+  void keepsSnapshotAfterFewDeletesAtMemoryLimit() {
+    readAfterDeletes(/* deleteCount= */ 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "eviction-shortens-snapshots", withExceptions = CompletionException.class)
+  void keepsSnapshotAfterManyDeletesAtMemoryLimit() {
+    readAfterDeletes(/* deleteCount= */ 6);
+  }
+
+  private static void readAfterDeletes(int deleteCount) {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0).withProductionSizes();
+    long limitBytes = RECORD_COUNT * RECORD_BYTES / 4;
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withSettings(spec.settings().withReaderMemoryLimit(limitBytes)))) {
+      var client = new ScenarioClient(cluster);
+      insertRecords(cluster, client, /* fromIndex= */ 0);
+      AsyncTransaction transaction =
+          client
+              .getApi()
+              .beginTransaction(TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1)));
+      cluster.waitForResult(transaction.get(Key.of("seats", "a")));
+
+      cluster.waitForResult(
+          client
+              .getApi()
+              .commitConditionally(
+                  TransactionOptions.DEFAULT,
+                  List.of(),
+                  writes ->
+                      IntStream.range(0, deleteCount)
+                          .forEach(index ->
+                              writes.delete(Key.of(ScenarioClient.TABLE, "record-" + index)))));
+      insertRecords(cluster, client, /* fromIndex= */ RECORD_COUNT);
+
+      assertThat(cluster.waitForResult(transaction.get(Key.of("seats", "b")))).isEmpty();
+    }
+  }
+
   @Test
   @ExpectedToFail(value = "eviction-shortens-snapshots", withExceptions = AssertionError.class)
   void keepsSnapshotWhileOverwrittenPartitionsExceedMemory() {
     assertThat(readAfterWrites(RECORD_COUNT * RECORD_BYTES / 4, /* overwritesRecords= */ true))
         .isEmpty();
+  }
+
+  private static void insertRecords(
+      SimulatedCluster cluster, ScenarioClient client, int fromIndex) {
+    for (int index = fromIndex; index < fromIndex + RECORD_COUNT / 2; index++) {
+      client.commitRecord(index, RECORD_BYTES);
+      cluster.runFor(Duration.ofMillis(200));
+    }
   }
 
   private static Optional<NotAppliedException.Reason> readAfterInserts(long limitBytes) {

@@ -29,7 +29,7 @@ public record EvictionSettings(
 
   /** Returns the size up to which tombstones stay for their snapshots in a nearly full memory. */
   long getMaxTombstoneBytes() {
-    return limitBytes / 64;
+    return limitBytes / 8;
   }
 
   /** Returns the size of the partitions that may stay in a full memory for their purges. */
