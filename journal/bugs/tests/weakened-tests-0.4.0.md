@@ -12,7 +12,7 @@
 | `DiskScenarioTest` | Its wait is bounded, and a new case has purges due. |
 | `RegressionScenarioTest` | A new case has the checkpoint. All shards now share the tables, so that reader must send no trim at all. |
 | `CheckpointFilesTest` | The removal of a stripe runs with default and with equal capacities. |
-| `RandomRunTest` | Some seed must restart a restore again. |
+| `RandomRunTest` | Not restored. Some seeds restarted a restore with one schedule, and none of 300 with the next two. It needs a fault of its own, and `ReaderScenarioTest` has the case. |
 | `FullDiskTest` | Its repeats have a deadline, and a new case exhausts the inodes of a real file system. Quotas are still only simulated. |
 | `ConformanceTest` | Not restored: its model has no time. `LogTimeReplayTest` loads log time and pins from a checkpoint, and catches the mutants `checkpoint-omits-time` and `checkpoint-omits-pins`. |
 | `RecoveryTest` | Not reverted. It reads 10 KB above the former limit, because the progress files are read in whole blocks. |

@@ -61,6 +61,7 @@ public final class LatencyWeight {
   private static final int MAX_RAISE_DOUBLINGS = 5;
 
   private double meanLogLatency = getLogLatency(0);
+  private double lastLogReference;
   private double meanEvidence;
   private int weight = GatewayWeight.FULL;
   private int reduction = STEP;
@@ -104,10 +105,16 @@ public final class LatencyWeight {
     remainingReturnSamples -= isReturnPending ? 1 : 0;
     double logLatency = getLogLatency(latencyNanos);
     meanLogLatency += SMOOTHING_FACTOR * (logLatency - meanLogLatency);
+    double logReference = getLogLatency(referenceNanos);
+    // After a rise of all latencies, the last samples were compared with an outdated reference.
+    // Without a report of the median, the reference is this node's own latency.
+    if (logReference - lastLogReference > LOG_SLOW_RATIO && referenceNanos != latencyNanos) {
+      slowEvidence = 0;
+    }
+    lastLogReference = logReference;
     if (++sampleCount <= SETTLING_SAMPLES) {
       return;
     }
-    double logReference = getLogLatency(referenceNanos);
     addEvidence(logLatency, logReference);
     boolean isReduced = weight < NEARLY_FULL;
     boolean isOverloadLocal =

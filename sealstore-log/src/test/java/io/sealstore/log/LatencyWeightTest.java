@@ -48,6 +48,20 @@ class LatencyWeightTest {
     }
   }
 
+  @Test
+  void discardsEvidenceAgainstReferenceThatThenRises() {
+    // The median needs half a second to follow, and this node stays at four times that by chance.
+    long[] referenceMillis = {1, 1, 1, 4, 6, 12, 15};
+    for (int count = -10; count < 35; count++) {
+      long latencyMillis = count < 0 ? 1 : 60;
+      long reference = referenceMillis[Math.clamp(count, 0, referenceMillis.length - 1)];
+      weight.addSample(
+          MILLISECONDS.toNanos(latencyMillis), MILLISECONDS.toNanos(reference), false, false);
+    }
+
+    assertThat(weight.getWeight()).isEqualTo(GatewayWeight.FULL);
+  }
+
   /** Single probes take from a third to three times the median. */
   @Test
   void keepsClientsWhileAllNodesAreOverloaded() {

@@ -56,7 +56,6 @@ class RandomRunTest {
           "replay_memory_full_total",
           "replay_snapshot_too_old_total",
           "replay_unknown_total",
-          "restore_restarts_total",
           "restore_starts_total",
           "sequencer_holes_total",
           "storage_backlog_seals_total",
