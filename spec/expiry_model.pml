@@ -139,10 +139,17 @@ active [PURGE_COUNT] proctype purge() {
   atomic { start_entry(); replay_purge(); snapshot = 0 }
 }
 
+/* The gateway reads the key first. The feed lacks only an expiry that follows that read. */
 active proctype blind_put() {
-  byte stamp;
+  byte stamp, snapshot, expiredVersion;
+  atomic { snapshot = position; expiredVersion = (VISIBLE == 0 -> version : 0) }
   atomic {
-    start_entry(); position++; writePosition = position;
+    start_entry();
+#ifndef MUTANT_RULE_13_BLIND_PUT_WITHOUT_PURGE
+    if :: expiredVersion != 0 -> replay_purge() :: else fi;
+#endif
+    CHECK(one_feed_event, expiredVersion == 0 || version != expiredVersion);
+    snapshot = 0; expiredVersion = 0; position++; writePosition = position;
     version = position; select(expiry : 1 .. END + 1); feedHasRecord = true
   }
 }

@@ -6,7 +6,21 @@
 
 **Cause.** The feed is derived from the log, and only the key's shard knows that the replaced record had expired.
 
-**Open; no fix was built.** A gateway could read every written key first, as it does after a read of an absent record. That adds a reader's round trip to each blind put,
-and a record can still expire between that read and the put's position. An exact fix needs the feed to consult each shard's earlier state, which the log's trims and the readers' retention do not keep as long as a feed.
+**Fix, of most cases.** Readers report which of 64 groups of tables have expiring records. While a record is due, a gateway reads the keys that a commit writes into those without having read them, and purges the expired ones first.
+If such a record's tick is outstanding, it waits for that, because the commit's own stamp would expire the record.
 
-**Test.** `GatewayExpiryScenarioTest.reportsExpiryBeforeBlindOverwrite` is expected to fail.
+**Cost.** One more read for such a commit, and none for tables without expiring records. `onsale --expiring-holds --idempotent-payments` creates each hold with a blind put.
+On 4 CPUs at tolerance 0, in alternating runs, it committed 28,600, 28,200 and 25,600 a second before, and 27,000, 25,300 and 24,300 after: 5 to 10% less. It was not measured at full size.
+
+**A bug of the first attempt,** which an independent tester (a model) found: time-holder-waits-for-own-pin. The read treated such records as overdue, so a holder that wrote its scanned holds waited for the end of its own pin, and starved.
+The read now ignores overdue records, and omits the keys of scans. The test is `commitsBlindPutOfHolderWithinItsPin`.
+
+**What remains.** The record expires, or is written and expires, between the gateway's check and the commit. Or the gateway has no report that names the table: the shard's readers are down or loading, the table's first expiring record is newer than their report, or the cluster version is below 6.
+
+| Way to close it | Why not |
+|---|---|
+| The shard notices the overwrite, and the feed adds the event | The event has no position. The previous one can belong to a delivered page, and in the put's own transaction an HTTP consumer would get one key in the unordered `puts` and `deletes`, and could delete the new record. |
+| Replay notices it | Every reader would keep the expiry time of every shard's records, evicted ones too, and look up each write. |
+| Every blind write becomes a read with `validUntil` | This is exact, but blind writes would conflict with each other and need a reader. A caller who wants that reads the record, and then gets every `DELETE`. |
+
+**Tests.** `reportsExpiryBeforeBlindOverwrite` and `reportsExpiryBeforeBlindPutThatPrecedesItsTick` in `GatewayExpiryScenarioTest`, and the search `rule13_blind_put_without_purge`. `reportsExpiryThatOvertakesBlindPut` is expected to fail.

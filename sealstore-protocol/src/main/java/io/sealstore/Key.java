@@ -150,6 +150,11 @@ public final class Key implements Comparable<Key> {
     return KeyHashes.hashPartition(bytes, keyOffset + HEADER_BYTES, bytes[keyOffset]);
   }
 
+  /** Internal. Returns which of 64 groups of tables has the encoded key at {@code keyOffset}. */
+  public static int computeTableGroup(byte[] bytes, int keyOffset) {
+    return (int) computeTableId(bytes, keyOffset) & (Long.SIZE - 1);
+  }
+
   /** Internal. Returns whether the encoded key at the start of {@code bytes} has this table. */
   public boolean hasSameTable(byte[] bytes) {
     return Arrays.equals(

@@ -18,6 +18,15 @@ final class ExpiryFaults {
     return cluster.holdMessages(PurgeRequest.class);
   }
 
+  /** Ticks still reach the log. */
+  static MessageRule holdGrantsOfRecords(SimulatedCluster cluster) {
+    return cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.message() instanceof GrantRequest request
+                && !Arrays.equals(request.filterInput(), TICK_INPUT));
+  }
+
   /** Only commits advance log time, so records become overdue while there are none. */
   static MessageRule holdTicksAndPurges(SimulatedCluster cluster) {
     return cluster

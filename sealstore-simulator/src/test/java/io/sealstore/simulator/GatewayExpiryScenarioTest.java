@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -89,19 +90,68 @@ class GatewayExpiryScenarioTest {
     assertThat(hasRecord(HOLD)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(value = "feed-omits-expiry-delete", withExceptions = AssertionError.class)
-  void reportsExpiryBeforeBlindOverwrite() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void reportsExpiryBeforeBlindOverwrite(boolean hasCondition, boolean isDelete) {
     MessageRule purges = holdPurges(cluster);
     Position start = putHold();
     cluster.runFor(DELAY);
 
     cluster.waitForResult(
-        client.commitConditionally(DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE)));
+        client.commitConditionally(
+            DEFAULT,
+            hasCondition ? List.of(Precondition.ofAbsence(TICKET)) : List.of(),
+            isDelete ? writes -> writes.delete(HOLD) : writes -> writes.put(HOLD, VALUE)));
     purges.releaseMessages();
     cluster.runFor(DELAY);
 
     assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
+  }
+
+  @Test
+  void reportsExpiryBeforeBlindPutThatPrecedesItsTick() {
+    MessageRule ticks = holdTicksAndPurges(cluster);
+    Position start = putHold();
+    cluster.runFor(DELAY);
+    cluster.getSimulation().schedule(Duration.ofMillis(50).toNanos(), ticks::releaseMessages);
+
+    putHold();
+
+    assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "feed-omits-expiry-delete", withExceptions = AssertionError.class)
+  void reportsExpiryThatOvertakesBlindPut() {
+    holdPurges(cluster);
+    Position start = putHold();
+    MessageRule grants = ExpiryFaults.holdGrantsOfRecords(cluster);
+    var put = client.commitConditionally(DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE));
+    cluster.pollUntil("the expiry", () -> cluster.getVerdictOracle().getModel().isUnpurged(HOLD));
+    grants.releaseMessages();
+    cluster.waitForResult(put);
+
+    assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
+  }
+
+  @Test
+  void readsNothingBeforeBlindPutIntoTableWithoutExpiringRecords() {
+    holdPurges(cluster);
+    putHold();
+    cluster.runFor(DELAY);
+    List<Key> readKeys = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.message() instanceof ShardRead read) {
+            readKeys.addAll(read.request().keys());
+          }
+        });
+
+    cluster.waitForResult(
+        client.commitConditionally(DEFAULT, List.of(), writes -> writes.put(TICKET, VALUE)));
+
+    assertThat(readKeys).doesNotContain(TICKET);
   }
 
   @Test
@@ -156,7 +206,24 @@ class GatewayExpiryScenarioTest {
     assertThat(failure.getKey()).contains(HOLD);
   }
 
-  private void pinHoldUntilOverdue() {
+  @Test
+  void commitsBlindPutOfHolderWithinItsPin() {
+    AsyncReservation reservation = pinHoldUntilOverdue();
+    long startNanos = cluster.getSimulation().getNanoTime();
+
+    cluster.waitForResult(
+        reservation.commitConditionally(
+            DEFAULT,
+            null,
+            List.of(Precondition.ofAbsence(TICKET)),
+            writes -> writes.put(HOLD, VALUE)));
+
+    // The pin would last for another 700 ms.
+    assertThat(Duration.ofNanos(cluster.getSimulation().getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(300));
+  }
+
+  private AsyncReservation pinHoldUntilOverdue() {
     putHold();
     Instant expiryTime =
         cluster
@@ -168,8 +235,9 @@ class GatewayExpiryScenarioTest {
     cluster.runFor(
         Duration.ofMillis(
             expiryTime.toEpochMilli() - cluster.getSimulation().getWallClockMillis() - 100));
-    pinHold();
+    AsyncReservation reservation = pinHold();
     cluster.runFor(Duration.ofMillis(1300));
+    return reservation;
   }
 
   @Test

@@ -47,7 +47,8 @@ public sealed interface ReaderMessage extends Message {
    * expires before then, and while a purge is outstanding it is at most the log time (rule 13).
    * While {@code isLoading}, a read may wait for the reader's disk. Gateways refuse {@code
    * slowdownPercent} of the puts into the buckets as an overload, until a checkpoint frees memory.
-   * The oldest pin began {@code pinAgeMillis} before the log time.
+   * The oldest pin began {@code pinAgeMillis} before the log time. {@code expiringTableGroups} has
+   * a bit for each {@linkplain Key#computeTableGroup group of tables} with expiring records.
    */
   @WireId(44)
   record ReaderProgress(
@@ -59,7 +60,8 @@ public sealed interface ReaderMessage extends Message {
       long dueMillis,
       boolean isLoading,
       @Since(value = 6, isIgnorable = true) int slowdownPercent,
-      @Since(value = 6, isIgnorable = true) @Varint long pinAgeMillis)
+      @Since(value = 6, isIgnorable = true) @Varint long pinAgeMillis,
+      @Since(value = 6, isIgnorable = true) @Varint long expiringTableGroups)
       implements ReaderMessage {
     /** Without the fields of version 6. */
     public ReaderProgress(
@@ -70,7 +72,8 @@ public sealed interface ReaderMessage extends Message {
         long logTimeMillis,
         long dueMillis,
         boolean isLoading) {
-      this(snapshot, isServing, isMemoryFull, buckets, logTimeMillis, dueMillis, isLoading, 0, 0);
+      this(
+          snapshot, isServing, isMemoryFull, buckets, logTimeMillis, dueMillis, isLoading, 0, 0, 0);
     }
   }
 

@@ -29,7 +29,7 @@ public record Pin(long id, long timeMillis, long[] keyHashes, List<RangeRead> ra
             || ranges.stream().anyMatch(read -> containsKey(read, key)));
   }
 
-  private static boolean containsKey(RangeRead read, Key key) {
+  public static boolean containsKey(RangeRead read, Key key) {
     return read.partitionHash() == key.getPartitionHash()
         && read.range().contains(key.getEncoded(), key.getSortKeyOffset(), key.getSortKeySize());
   }

@@ -203,6 +203,11 @@ public final class TransactionRecord {
     return keyReadCount > 0 || !fields.ranges().isEmpty();
   }
 
+  /** Returns false only if each written key is also among the keys that were read. */
+  public boolean hasUnreadWrites() {
+    return Bytes.getUnsignedShort(encoded, RecordFormat.HASH_COUNT_OFFSET) > keyReadCount;
+  }
+
   public int getWriteCount() {
     return writes.count + counterUpdates().size();
   }

@@ -148,6 +148,8 @@ public final class Reader {
     return checkpoints;
   }
 
+  private record Expiries(long dueMillis, long tableGroups) {}
+
   /** A stopping reader still answers what is in flight, while the gateways turn to others. */
   private void handlePoll(Peer gateway) {
     purges.recordPoll(gateway);
@@ -155,6 +157,7 @@ public final class Reader {
     boolean isAvailable = isServing && !context.health().isStopping;
     long logTimeMillis = state.getReplayer().getLogTime().millis();
     long pinAgeMillis = state.getReplayer().getLogTime().getPinAgeMillis();
+    boolean isFenced = state.getReplayer().isFenced(); // A gateway could not read then.
     boolean isLoaded = state.isLoaded();
     // A record that is not loaded may have any expiry time.
     long purgeDueMillis =
@@ -163,10 +166,13 @@ public final class Reader {
     RecordStore store = state.getStore();
     store.submitQuery(
         /* recordCount= */ 0,
-        () -> Math.min(purgeDueMillis, store.findDueMillis()),
-        storeDueMillis -> {
+        () ->
+            new Expiries(
+                Math.min(purgeDueMillis, store.findDueMillis()),
+                isFenced ? 0 : store.computeExpiringTableGroups()),
+        expiries -> {
           // A round of purges may have taken records from the store meanwhile.
-          long dueMillis = Math.min(storeDueMillis, purges.findDueMillis());
+          long dueMillis = Math.min(expiries.dueMillis(), purges.findDueMillis());
           purgeLagMillis = isLoaded ? Math.max(0, logTimeMillis - dueMillis) : 0;
           gateway.send(
               new ReaderProgress(
@@ -178,7 +184,8 @@ public final class Reader {
                   dueMillis,
                   /* isLoading= */ !isLoaded,
                   state.hasServed() ? checkpoints.computeSlowdownPercent() : 0,
-                  pinAgeMillis));
+                  pinAgeMillis,
+                  expiries.tableGroups()));
         });
   }
 

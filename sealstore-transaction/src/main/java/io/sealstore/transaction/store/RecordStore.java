@@ -478,6 +478,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return totals.tables.listSizes();
   }
 
+  /** See {@link TableTotals#computeExpiringGroups}. */
+  public long computeExpiringTableGroups() {
+    return getTotals().tables.computeExpiringGroups();
+  }
+
   /** As {@link #getRecordCount()}, for one bucket. */
   public long getBucketRecordCount(int bucket) {
     flushWrites();

@@ -259,6 +259,9 @@ final class RecordTotals {
     recordCount += sign;
     dataBytes += bytesDelta;
     tables.addRecord(key, sign, bytesDelta);
+    if (expiryMillis != Mutation.NO_EXPIRY) {
+      tables.addExpiringRecord(key, sign);
+    }
     if ((recordCount | dataBytes) < 0) {
       throw createViolation("recordCount=%d or dataBytes=%d is negative", recordCount, dataBytes);
     }

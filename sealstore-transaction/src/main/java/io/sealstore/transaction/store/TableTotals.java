@@ -25,6 +25,7 @@ final class TableTotals {
   }
 
   private final Long2ObjectHashMap<Total> totalsByTableId = new Long2ObjectHashMap<>();
+  private final long[] expiringCounts = new long[Long.SIZE];
   private final Total otherTables = new Total(TableSize.OTHER_TABLES);
 
   /** {@code sign} is 1 for a record that is stored, and -1 for one that is removed. */
@@ -36,6 +37,22 @@ final class TableTotals {
     }
     total.recordCount += sign;
     total.sizeBytes += bytesDelta;
+  }
+
+  /** As {@link #addRecord}, in addition for a record with an expiry time. */
+  void addExpiringRecord(KeySlice key, long sign) {
+    if (!Key.isInSystemTable(key.bytes, key.prefixOffset)) {
+      expiringCounts[Key.computeTableGroup(key.bytes, key.prefixOffset)] += sign;
+    }
+  }
+
+  /** Has a bit for each {@linkplain Key#computeTableGroup group} that may have expiring records. */
+  long computeExpiringGroups() {
+    long groups = 0;
+    for (int group = 0; group < Long.SIZE; group++) {
+      groups |= expiringCounts[group] > 0 ? 1L << group : 0;
+    }
+    return groups;
   }
 
   void removeRecords(long tableId, long recordCount, long sizeBytes) {

@@ -42,7 +42,7 @@ public final class CommitService {
     this.batcher = batcher;
     this.capacity = new CapacityCheck(environment, admission, diskPressure, reads.readers());
     this.ownRecords = new OwnRecords(environment, batcher, capacity);
-    this.purger = new Purger(environment, admission, diskPressure, router, ownRecords);
+    this.purger = new Purger(reads, admission, diskPressure, router, ownRecords);
     this.conditionChecker =
         new ConditionChecker(environment, router, reads.barrier(), batcher, purger);
     var pins = new PinWriter(environment, reads.readers(), reads.clock(), ownRecords);
@@ -104,11 +104,13 @@ public final class CommitService {
   private void runCommit(ClientCall call, CommitRequest request) {
     if (!request.conditions().isEmpty()) {
       conditionChecker.checkAndCommit(call, request);
-    } else if (request.hasReadUnpurgedRecord()) {
-      purger.purgeWrittenKeys(
-          call, request.priority(), request.transaction(), () -> appendRecord(call, request));
     } else {
-      appendRecord(call, request);
+      purger.purgeWrittenKeys(
+          call,
+          request.priority(),
+          request.transaction(),
+          request.hasReadUnpurgedRecord(),
+          () -> appendRecord(call, request));
     }
   }
 

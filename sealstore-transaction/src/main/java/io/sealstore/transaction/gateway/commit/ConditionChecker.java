@@ -208,12 +208,12 @@ final class ConditionChecker {
               recordTime.bindReads(reads, request.contention().reservationId()),
               writes.mutations(),
               writes.counterUpdates());
-      if (recordTime.hasUnpurgedRecord()) {
-        purger.purgeWrittenKeys(
-            call, request.priority(), record, () -> appendSubmission(createSubmission(record)));
-      } else {
-        appendSubmission(createSubmission(record));
-      }
+      purger.purgeWrittenKeys(
+          call,
+          request.priority(),
+          record,
+          recordTime.hasUnpurgedRecord(),
+          () -> appendSubmission(createSubmission(record)));
     }
 
     private void appendSubmission(Submission submission) {

@@ -9,17 +9,25 @@ import io.sealstore.protocol.message.ReaderMessage.PurgeRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Pin;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.TransactionRecord.PartitionPredicate;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.gateway.admission.AdmissionControl;
 import io.sealstore.transaction.gateway.admission.ClientCall;
+import io.sealstore.transaction.gateway.read.ReadContext;
 import io.sealstore.transaction.gateway.read.ReadRouter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,19 +38,26 @@ final class Purger {
   /** A purge conflicts with another of any of its keys, which then need none. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
+  private static final int MAX_CHECKED_RANGE_COUNT = 16;
+
+  /** With this passed time no record is overdue, so a commit never waits for its own pin. */
+  private static final long PAST_MILLIS = 1;
+
   private final Environment environment;
   private final AdmissionControl admission;
   private final DiskPressureTracker diskPressure;
+  private final ReadContext reads;
   private final ReadRouter router;
   private final OwnRecords ownRecords;
 
   Purger(
-      Environment environment,
+      ReadContext reads,
       AdmissionControl admission,
       DiskPressureTracker diskPressure,
       ReadRouter router,
       OwnRecords ownRecords) {
-    this.environment = environment;
+    this.environment = reads.environment();
+    this.reads = reads;
     this.admission = admission;
     this.diskPressure = diskPressure;
     this.router = router;
@@ -53,12 +68,50 @@ final class Purger {
   /**
    * Purges the expired records that {@code record} would overwrite, and then runs {@code onEnd}. If
    * that fails, it refuses {@code call}, because the feed would never report the expiry.
+   *
+   * @param hasReadUnpurgedRecord whether its reads have met one. Otherwise only blind writes can.
    */
   void purgeWrittenKeys(
-      ClientCall call, Priority priority, TransactionRecord record, Runnable onEnd) {
-    List<Key> keys = record.mutations().stream().map(Mutation::key).distinct().toList();
-    new Overwrite(call, priority, onEnd)
-        .readKeys(keys, new SnapshotSelector(Mode.AT_LEAST, record.snapshot(), 0));
+      ClientCall call,
+      Priority priority,
+      TransactionRecord record,
+      boolean hasReadUnpurgedRecord,
+      Runnable onEnd) {
+    long nowMillis = reads.clock().estimatePassedMillis();
+    List<Key> blindKeys = listBlindDueKeys(record, nowMillis);
+    List<Key> keys = hasReadUnpurgedRecord ? record.listWrittenKeys() : blindKeys;
+    if (keys.isEmpty()) {
+      onEnd.run();
+      return;
+    }
+    new Overwrite(call, priority, blindKeys.isEmpty() ? 0 : nowMillis, onEnd)
+        .readKeys(keys.stream().distinct().toList(), record.snapshot(), /* conflictPosition= */ 0);
+  }
+
+  private List<Key> listBlindDueKeys(TransactionRecord record, long nowMillis) {
+    long groups = record.hasUnreadWrites() ? reads.readers().findDueTableGroups(nowMillis) : 0;
+    PartitionPredicate isDue =
+        (bytes, offset) -> (groups >>> Key.computeTableGroup(bytes, offset) & 1) != 0;
+    if (groups == 0 || !record.hasWriteInto(isDue)) {
+      return List.of();
+    }
+    ReadSet readSet = record.reads();
+    long[] readHashes = readSet.keyHashes().clone();
+    Arrays.sort(readHashes);
+    List<Key> keys = record.listWrittenKeys();
+    keys.removeIf(key ->
+        Key.isInSystemTable(key.getEncoded(), 0)
+            || !isDue.test(key.getEncoded(), 0)
+            || Arrays.binarySearch(readHashes, key.getHash()) >= 0
+            || isScanned(key, readSet.ranges()));
+    return keys;
+  }
+
+  /** Bounds its work. A key that it misses only costs a read. */
+  private static boolean isScanned(Key key, List<RangeRead> ranges) {
+    return ranges.stream()
+        .limit(MAX_CHECKED_RANGE_COUNT)
+        .anyMatch(read -> Pin.containsKey(read, key));
   }
 
   private void handlePurgeRequest(Peer reader, PurgeRequest request) {
@@ -94,24 +147,41 @@ final class Purger {
     private final Runnable onEnd;
     private int attemptCount;
 
-    Overwrite(ClientCall call, Priority priority, Runnable onEnd) {
+    /** The commit's own stamp would expire records through this time. It is 0 after a tick. */
+    private long tickMillis;
+
+    Overwrite(ClientCall call, Priority priority, long tickMillis, Runnable onEnd) {
+      this.tickMillis = tickMillis;
       this.call = call;
       this.priority = priority;
       this.onEnd = onEnd;
     }
 
-    void readKeys(List<Key> keys, SnapshotSelector selector) {
+    void readKeys(List<Key> keys, long snapshot, long conflictPosition) {
+      var selector =
+          new SnapshotSelector(Mode.AT_LEAST, snapshot, conflictPosition)
+              .withAttempt(PAST_MILLIS, Contention.NO_RESERVATION);
       router.routeRead(
           new ReadRouter.ReadOptions(call, priority),
           selector,
           keys,
           reply -> {
-            if (reply instanceof ReadReply read) {
-              purgeKeys(keys, read);
-            } else {
+            if (!(reply instanceof ReadReply read)) {
               call.sendReply(reply);
+            } else if (needsTick(read.time())) {
+              long timeMillis = tickMillis;
+              tickMillis = 0;
+              reads
+                  .ticker()
+                  .advanceLogTime(timeMillis, tick -> readKeys(keys, tick, 0), call::sendReply);
+            } else {
+              purgeKeys(keys, read);
             }
           });
+    }
+
+    private boolean needsTick(ReadTime time) {
+      return time.earliestExpiryMillis() <= tickMillis && time.logTimeMillis() < tickMillis;
     }
 
     private void purgeKeys(List<Key> keys, ReadReply read) {
@@ -153,7 +223,7 @@ final class Purger {
       if (keys.isEmpty()) {
         onEnd.run();
       } else {
-        readKeys(keys, new SnapshotSelector(Mode.AT_LEAST, snapshot, conflictPosition));
+        readKeys(keys, snapshot, conflictPosition);
       }
     }
   }

@@ -68,7 +68,7 @@ public final class BarrierClock {
    * Extends the last round by the monotonic clock. The result may not have passed, so it can only
    * delay or refuse a read.
    */
-  long estimatePassedMillis() {
+  public long estimatePassedMillis() {
     long ageMillis = NANOSECONDS.toMillis(environment.getEventNanoTime() - roundEndNanos);
     return Math.max(getPassedMillis(), roundTime.passedMillis() + ageMillis);
   }

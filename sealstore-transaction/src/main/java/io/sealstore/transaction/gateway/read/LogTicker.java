@@ -105,7 +105,7 @@ public final class LogTicker {
    * Passes {@code onAdvance} a released snapshot whose log time has reached {@code timeMillis}, or
    * else the time of a round that begins after this call.
    */
-  void advanceLogTime(long timeMillis, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {
+  public void advanceLogTime(long timeMillis, LongConsumer onAdvance, Consumer<Refusal> onRefusal) {
     addWaiter(new Waiter(timeMillis, false, environment.getNanoTime(), onAdvance, onRefusal));
   }
 

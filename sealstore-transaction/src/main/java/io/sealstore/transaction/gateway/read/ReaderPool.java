@@ -226,6 +226,20 @@ public final class ReaderPool {
   }
 
   /**
+   * Returns the groups of tables that may have an unpurged record that expires by {@code
+   * timeMillis}.
+   */
+  public long findDueTableGroups(long timeMillis) {
+    long groups = 0;
+    for (RemoteReader reader : chosenReaders) {
+      if (reader != null && reader.dueMillis <= timeMillis && reader.isResponsive()) {
+        groups |= reader.expiringTableGroups;
+      }
+    }
+    return groups;
+  }
+
+  /**
    * Returns a lower bound of all expiry times at {@code snapshot}, which is 0 without reports. A
    * later report does not count, because it omits the records that were purged meanwhile.
    */
@@ -259,6 +273,7 @@ public final class ReaderPool {
       reader.isLoading = progress.isLoading();
       reader.dueMillis = progress.dueMillis();
       reader.dueSnapshot = progress.snapshot();
+      reader.expiringTableGroups = progress.expiringTableGroups();
       if (progress.isServing() && progress.snapshot() >= logTimeSnapshot) {
         logTimeSnapshot = progress.snapshot();
         logTimeMillis = progress.logTimeMillis();

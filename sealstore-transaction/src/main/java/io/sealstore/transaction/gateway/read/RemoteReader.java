@@ -47,6 +47,7 @@ public final class RemoteReader {
   long dueMillis = Validity.NEVER;
 
   long dueSnapshot = -1;
+  long expiringTableGroups;
 
   boolean needsPoll = true;
   public boolean isServing;
