@@ -31,6 +31,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A call whose key has a lifetime is still running when another call with that key ends. */
 class RunningCallScenarioTest {
   enum Removal {
+    /** Only another key commits and is deleted. */
     NO_COMMIT,
     PURGE,
     DELETION,
@@ -294,6 +295,9 @@ class RunningCallScenarioTest {
 
   private void commitAndRemoveKey(Removal removal, byte[] storedResult) {
     if (removal == Removal.NO_COMMIT) {
+      var other = IdempotencyKey.of("other");
+      cluster.waitForResult(sellInFunction(second, OPTIONS.withIdempotencyKey(other)));
+      cluster.waitForResult(second.deleteIdempotencyKey(TransactionOptions.DEFAULT, other.name()));
       return;
     }
     Duration lifetime = removal == Removal.DELETION ? Duration.ofHours(1) : Duration.ofMillis(500);

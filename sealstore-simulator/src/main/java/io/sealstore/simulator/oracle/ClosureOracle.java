@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -97,9 +98,7 @@ final class ClosureOracle {
   @Nullable Match findMatch(RecordView record, long position) {
     List<Mutation> writes = loggedWrites.listInternalWrites(position);
     // A closure that replaces an expired record also deletes the marker.
-    boolean hasMarker =
-        writes.size() == 2
-            && isLogged(Mutation.ofDelete(IdempotencyRecord.ABSENT_KEY), writes.getLast());
+    boolean hasMarker = writes.size() == 2 && KeyRemovals.isMarker(writes.getLast().key());
     if (writes.size() != (hasMarker ? 2 : 1) || !loggedWrites.hasOnlyInternalWrites(position)) {
       return null;
     }

@@ -13,7 +13,6 @@ import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
-import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
@@ -359,9 +358,8 @@ public final class VerdictOracle {
 
   /** The marker of {@link KeyRemovals} is never a record, and no client has asked for it. */
   private static TransactionRecord removeMarker(TransactionRecord record) {
-    List<Mutation> mutations = record.mutations();
-    int count = mutations.size();
-    if (count < 2 || !mutations.getLast().key().equals(IdempotencyRecord.ABSENT_KEY)) {
+    List<Mutation> mutations = new ArrayList<>(record.mutations());
+    if (!mutations.removeIf(mutation -> KeyRemovals.isMarker(mutation.key()))) {
       return record;
     }
     return new TransactionRecord(
@@ -369,7 +367,7 @@ public final class VerdictOracle {
         record.originPosition(),
         record.snapshot(),
         record.reads(),
-        mutations.subList(0, count - 1),
+        mutations,
         record.counterUpdates());
   }
 
