@@ -12,7 +12,7 @@ A purge already writes a second hash of its key. A deletion of keys, and a fence
 **Rejected.** Refusing within one lifetime of the start misses deletions, and calls that give the key a shorter lifetime. A second hash in every commit would cost the hot path. One marker for all keys was the first fix: an independent tester (a model) showed that the deletion of any other key then made the call forgotten (requests-other-key-deletion-forgets-call).
 
 **The gaps of [the search](requests-fence-hides-expired-commit.md).** A reader that ignored `changedSince` returned its newest snapshot, which could pass for the key's last write. That had a third cause, which reproduces: a stored result of over 16 KiB, whose read took a path without the selector.
-The call now fences the key first, and searches up to that fence with an exact selector. A reader that has discarded the start [refuses](requests-restarted-replica-hides-commit.md), and one of an earlier version names the fence. The conflict table then decides.
+The call now fences the key first, and searches up to that fence with an exact selector. A reader that has discarded the start [refuses](requests-restarted-replica-hides-commit.md), and the conflict table then decides. One of an earlier version names the fence, and is asked again with the former selector.
 
 **What remains.** Without snapshots, a call is still forgotten if its own key has lost an outcome since its start, or if the conflict table has evicted that start. While gateways of an earlier version run, their removals leave no marker.
 

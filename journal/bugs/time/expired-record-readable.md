@@ -67,8 +67,11 @@ Reporting it as absent would let a purchase commit after a read had shown its ho
 A table scan cannot wait in the last two cases, and some idempotency key is nearly always overdue. Refusing all scans would stop an export when it is needed most.
 So the first page returns the call's time, the client sends it with the later pages, and only a page with an overdue row is refused.
 
-**Cost.** In those states, a read or scan that meets an overdue record fails, where it used to answer. That includes `STALE` reads of holds at a standby whose primary is down, until its promotion.
+**Cost.** In those states, a read or scan that meets an overdue record fails, where it used to answer. That includes `STALE` reads of single holds at a standby whose primary is down, until its promotion.
 `ReaderProgress` and `TableScanReply` have one more varint. Below cluster version 6, or with an older Java client, only the first page of a scan is checked, and no read waits for a pin.
+
+**Undone for a standby's table scans.** With the check, `export` of a table with holds failed while the primary was down, which is worse than rows that show their past expiry times.
+Omitting them would print a state that no position had. `returnsNoOverdueRecordInScanAtLaggingStandby` is expected to fail.
 
 **Not covered.** A read with a bare `atPosition` returns the state at that position, with whatever a pin or full disks kept there. It carries no time of a call. Waiting in the first read instead would delay every HTTP read behind any slow holder.
 

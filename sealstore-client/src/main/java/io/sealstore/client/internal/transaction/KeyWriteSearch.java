@@ -55,6 +55,9 @@ final class KeyWriteSearch {
   /** That of the call's own fence, which follows {@link #lastOffset}. */
   private long fenceOffset;
 
+  /** The gateways of such a reader's version may leave no marker, so the search must go on. */
+  private boolean hasEarlierReader;
+
   KeyWriteSearch(
       Session session,
       TransactionOptions options,
@@ -86,10 +89,17 @@ final class KeyWriteSearch {
   /** A fence can follow a commit. A reader of an earlier version names the own fence. */
   private void examineWritesAfter(long offset) {
     readRecord(
-        RecordLookup.selectNextWrite(offset, fenceOffset),
+        hasEarlierReader
+            ? RecordLookup.preferNextWrite(offset, fenceOffset)
+            : RecordLookup.selectNextWrite(offset, fenceOffset),
         reply -> {
           long nextOffset = Position.getOffset(reply.snapshot());
-          if (nextOffset >= fenceOffset || nextOffset > lastOffset) {
+          if (nextOffset >= fenceOffset && !hasEarlierReader) {
+            hasEarlierReader = true;
+            examineWritesAfter(offset);
+          } else if (nextOffset == offset) {
+            examineWritesAfter(offset); // The reader has not applied a later entry yet.
+          } else if (nextOffset >= fenceOffset || nextOffset > lastOffset) {
             checkRemovals();
           } else if (nextOffset == lastOffset) {
             call.reportFence();

@@ -55,6 +55,23 @@ final class RecordLookup extends SingleRequest<ReadReply> {
         /* coversAllRecords= */ false);
   }
 
+  /**
+   * As {@link #selectNextWrite} for such a reader, which uses its newest snapshot if it cannot
+   * tell.
+   */
+  static SnapshotSelector preferNextWrite(long offset, long endOffset) {
+    long snapshot = Position.getSnapshotAt(offset);
+    return new SnapshotSelector(
+        SnapshotSelector.Mode.AT_LEAST,
+        snapshot,
+        /* preferredPosition= */ Position.getSnapshotAt(endOffset),
+        /* callerPosition= */ 0,
+        PAST_MILLIS,
+        Contention.NO_RESERVATION,
+        /* changedSince= */ snapshot,
+        /* coversAllRecords= */ false);
+  }
+
   @Override
   protected ClientMessage createMessage(long requestId) {
     var selector =
