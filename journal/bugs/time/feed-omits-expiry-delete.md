@@ -7,7 +7,7 @@
 **Cause.** The feed is derived from the log, and only the key's shard knows that the replaced record had expired.
 
 **Fix, of most cases.** Readers report which of 64 groups of tables have expiring records. While a record is due, a gateway reads the keys that a commit writes into those without having read them, and purges the expired ones first.
-If such a record's tick is outstanding, it waits for that, because the commit's own stamp would expire the record.
+If such a record's tick is outstanding, it waits for that for up to 250 ms, because the commit's own stamp would expire the record.
 
 **Cost.** One more read for such a commit, and none for tables without expiring records. `onsale --expiring-holds --idempotent-payments` creates each hold with a blind put.
 On 4 CPUs at tolerance 0, in alternating runs, it committed 28,600, 28,200 and 25,600 a second before, and 27,000, 25,300 and 24,300 after: 5 to 10% less. It was not measured at full size.

@@ -29,6 +29,7 @@ import io.sealstore.transaction.gateway.read.ReadRouter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Appends the purges of expired records (rule 13): those that readers request, and those that must
@@ -39,6 +40,7 @@ final class Purger {
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   private static final int MAX_CHECKED_RANGE_COUNT = 16;
+  private static final long MAX_TICK_WAIT_NANOS = Timing.MAX_LAG_NANOS / 4;
 
   /** With this passed time no record is overdue, so a commit never waits for its own pin. */
   private static final long PAST_MILLIS = 1;
@@ -169,15 +171,24 @@ final class Purger {
             if (!(reply instanceof ReadReply read)) {
               call.sendReply(reply);
             } else if (needsTick(read.time())) {
-              long timeMillis = tickMillis;
-              tickMillis = 0;
-              reads
-                  .ticker()
-                  .advanceLogTime(timeMillis, tick -> readKeys(keys, tick, 0), call::sendReply);
+              awaitTick(keys, read.snapshot());
             } else {
               purgeKeys(keys, read);
             }
           });
+    }
+
+    /** The commit advances log time itself, so a late tick must not stop it. */
+    private void awaitTick(List<Key> keys, long snapshot) {
+      LongConsumer onEnd =
+          newSnapshot -> {
+            if (tickMillis != 0) {
+              tickMillis = 0;
+              readKeys(keys, newSnapshot, /* conflictPosition= */ 0);
+            }
+          };
+      environment.schedule(MAX_TICK_WAIT_NANOS, () -> onEnd.accept(snapshot));
+      reads.ticker().advanceLogTime(tickMillis, onEnd, _ -> onEnd.accept(snapshot));
     }
 
     private boolean needsTick(ReadTime time) {
