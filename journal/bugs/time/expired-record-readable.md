@@ -76,4 +76,5 @@ Omitting them would print a state that no position had. `returnsNoOverdueRecordI
 **Not covered.** A read with a bare `atPosition` returns the state at that position, with whatever a pin or full disks kept there. It carries no time of a call. Waiting in the first read instead would delay every HTTP read behind any slow holder.
 
 **Tests.** `StoppedLogTimeScenarioTest`, and `returnsNoPinnedHoldAfterItsExpiryTime` and the two tests after it in `GatewayExpiryScenarioTest`. `PunctualityOracle` no longer exempts pins and full disks.
+It then found that a scan trusted the due time of a pinned record that was written after its expiry (`returnsNoPinnedHoldThatWasOverdueAtItsWriteInTableScan`).
 Three tests that asserted the former answer now assert the refusal. The model has the search `rule13_scan_ignores_pin`.

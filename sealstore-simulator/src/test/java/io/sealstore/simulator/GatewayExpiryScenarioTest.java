@@ -185,6 +185,25 @@ class GatewayExpiryScenarioTest {
     assertThat(records).isEmpty();
   }
 
+  /** Such a record is due only from its write on. */
+  @Test
+  void returnsNoPinnedHoldThatWasOverdueAtItsWriteInTableScan() {
+    pinHold();
+    var expiryTime = Instant.ofEpochMilli(cluster.getSimulation().getWallClockMillis() + 100);
+    cluster.runFor(Duration.ofMillis(1300));
+    cluster.waitForResult(
+        client.commitConditionally(
+            DEFAULT, List.of(), writes -> writes.put(HOLD, VALUE, expiryTime)));
+    cluster.runFor(Duration.ofMillis(200));
+    List<VersionedRecord> records = new ArrayList<>();
+
+    cluster.waitForResult(
+        client.scanTable(
+            DEFAULT, "hold", page -> CompletableFuture.completedFuture(records.addAll(page))));
+
+    assertThat(records).isEmpty();
+  }
+
   @Test
   void namesConditionThatLosesLastAttemptToExpiry() {
     cluster.waitForResult(

@@ -180,6 +180,11 @@ public final class ReaderPool {
     return logTimeMillis - pinAgeMillis;
   }
 
+  /** Such a pin can keep a record that was written after its expiry time, and so is due later. */
+  boolean hasPinBefore(long timeMillis) {
+    return pinAgeMillis > 0 && getExpiredMillis() < timeMillis;
+  }
+
   /** Returns the offset at which a reader had {@link #getLogTimeMillis}. */
   long getLogTimeOffset() {
     return Position.getOffset(logTimeSnapshot);

@@ -56,7 +56,8 @@ final class TableRead {
   private void awaitExpiries(long minSnapshot, long passedMillis) {
     long snapshot = Math.max(minSnapshot, context.readers().getNewestSnapshot());
     long overdueMillis = ReadTime.computeOverdueMillis(passedMillis);
-    if (context.readers().getDueMillisAt(snapshot) > overdueMillis) {
+    if (context.readers().getDueMillisAt(snapshot) > overdueMillis
+        && !context.readers().hasPinBefore(overdueMillis)) {
       readPage(selector.toAtLeast(snapshot), NO_CHECK);
       return;
     }
