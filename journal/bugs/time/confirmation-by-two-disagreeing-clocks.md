@@ -25,3 +25,6 @@ At tolerance 0, the same two runs exist between the replica and the other hosts.
 
 A hold that was written meanwhile keeps the error. After the correction the runs do differ, but its expiry time has been returned to clients and the feed, and it must not end earlier.
 The only alternative is to refuse every time to live while the clocks disagree, which stops the sale of seats and still leaves the existing holds late.
+
+**Not covered by this argument,** as an independent tester (a model) has noted: a replica that is cut off from only one gateway. Another gateway still has three readings, and its ticks expire the existing holds on time.
+But a time to live that is written through the first keeps the error. That gateway could pass such commits to another, which was not tried.
