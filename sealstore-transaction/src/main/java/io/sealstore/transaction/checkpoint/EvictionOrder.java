@@ -16,6 +16,9 @@ final class EvictionOrder {
   private static final double MAX_AGE_SHARE = 0.9;
   private static final double ZERO_AGE_SHARE = 0.98;
 
+  /** That at 96% of the cache size, where the age is a sixteenth of its maximum. */
+  private static final double SHORT_AGE_ROOM = 0.25;
+
   /** Running transactions keep their snapshots. */
   private static final long MIN_TOMBSTONE_AGE_NANOS = Timing.READ_TIMEOUT_NANOS;
 
@@ -97,6 +100,11 @@ final class EvictionOrder {
         && getReadAgeNanos() > 0
         && (references.wasUsed(partitionHash)
             || (includesFirstLoad && references.wasLoaded(partitionHash)));
+  }
+
+  /** Returns whether the memory is so full that only the writes of a few seconds keep theirs. */
+  boolean hasShortAge() {
+    return room <= SHORT_AGE_ROOM;
   }
 
   /** Returns the snapshot after which a write keeps its partition. */

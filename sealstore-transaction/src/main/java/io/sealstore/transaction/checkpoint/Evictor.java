@@ -111,7 +111,7 @@ final class Evictor {
   /** Whether the last pass found that the unevictable data alone exceeds the limit. */
   private boolean isStuck;
 
-  /** Whether the data exceeds the limit, and a whole pass has not ended the highest pressure. */
+  /** Whether the data exceeds the limit, and a whole pass has left the memory nearly full. */
   private boolean lacksOldPartitions;
 
   private boolean exceedsCache;
@@ -515,7 +515,7 @@ final class Evictor {
 
   /** Evicting a recently overwritten partition ends the snapshots before the write. */
   private boolean mayRaiseHorizon() {
-    return lacksOldPartitions || usedBytes > settings.cacheBytes();
+    return lacksOldPartitions || usedBytes > MAX_DIRTY_SHARE * settings.cacheBytes();
   }
 
   private void finishPass() {
@@ -524,7 +524,7 @@ final class Evictor {
       isStuck = kept.computeUnevictableBytes(partitions, buckets) > settings.limitBytes();
       boolean lackedOldPartitions = lacksOldPartitions;
       exceedsCache = usedBytes + partitions.computeEvictedBytes() > settings.cacheBytes();
-      lacksOldPartitions = pressure == Pressure.HIGH && exceedsCache;
+      lacksOldPartitions = order.hasShortAge() && exceedsCache;
       boolean isUseful =
           passFreedBytes > MIN_PASS_SHARE * settings.limitBytes()
               || (lacksOldPartitions && !lackedOldPartitions);
