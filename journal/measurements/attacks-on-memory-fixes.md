@@ -10,6 +10,6 @@ An independent tester (a model) read the fixes of eviction, loading, checkpoint 
 | Unsorted imports with repeated keys, counters, a small heap and an invalid line | 460,000 lines | Exact |
 | `backup --continuous` under cold writes | 20 s | The newest manifest was at most 2.5 s old. |
 
-It found [readers-cut-off-replica-refuses-puts](../../checks/reproductions/readers-cut-off-replica-refuses-puts/README.md), [standby-falls-behind-evicting-primary](../../checks/reproductions/standby-falls-behind-evicting-primary/README.md) and [eviction-deletes-end-snapshots](../../checks/reproductions/eviction-deletes-end-snapshots/README.md).
+It found readers-cut-off-replica-refuses-puts, standby-falls-behind-evicting-primary and eviction-deletes-end-snapshots.
 
 Not traced: `export` twice failed with `TIMEOUT` just after all readers of a shard had restarted under writes. `backup` timed out while shard 0 had no reader, though it succeeds without shard 1.

@@ -4,7 +4,7 @@ An independent tester (a model) read the changes from `27f9cdb9` to `ca194a3d` a
 
 ## Bugs
 
-Each has a [reproduction](../../checks/reproductions).
+Each has a reproduction.
 
 | Name | State when tested |
 |---|---|

@@ -1,6 +1,6 @@
 # Eviction together with the operator's procedures
 
-An independent tester (a model) ran [checks/eviction-operations](../../checks/eviction-operations/README.md) on real processes, with about 95 MB of records, readers of 16 or 24 MiB, and four shared CPUs. **No answer was wrong, and no commit was lost.**
+An independent tester (a model) ran checks/eviction-operations on real processes, with about 95 MB of records, readers of 16 or 24 MiB, and four shared CPUs. **No answer was wrong, and no commit was lost.**
 
 | Build | Steps | Commits | Checked records |
 |---|---|--:|--:|
@@ -14,9 +14,9 @@ An independent tester (a model) ran [checks/eviction-operations](../../checks/ev
 
 ## Finds
 
-- [readers-silent-replica-hides-old-snapshot](../../checks/reproductions/readers-silent-replica-hides-old-snapshot/README.md)
-- [eviction-full-disks-stop-reads](../../checks/reproductions/eviction-full-disks-stop-reads/README.md)
-- [eviction-table-drop-never-finishes](../../checks/reproductions/eviction-table-drop-never-finishes/README.md)
+- readers-silent-replica-hides-old-snapshot
+- eviction-full-disks-stop-reads
+- eviction-table-drop-never-finishes
 
 ## Leads
 

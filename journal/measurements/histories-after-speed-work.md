@@ -15,7 +15,7 @@ An independent tester (a model) read the changes from da972806 to 954a1de3, and 
 
 Reading the code led to two bugs, each with a reproduction:
 
-- [After one reader's restart, a call gets `ALREADY_REFUSED` although its request has committed](../../checks/reproductions/requests-restarted-replica-hides-commit/README.md).
-- [A restore to an earlier point keeps a later, wider grant](../../checks/reproductions/restore-keeps-later-wider-grant/README.md).
+- After one reader's restart, a call gets `ALREADY_REFUSED` although its request has committed.
+- A restore to an earlier point keeps a later, wider grant.
 
 Not tried: the hold of a slow reader has no bound of 128 GiB per stripe, which named feeds have for the heap of the storage nodes. Overflow reads during a standby's failover were only read, not run.

@@ -1,6 +1,6 @@
 # An independent trial of the operator's commands
 
-An independent tester (a model) killed, suspended, repeated and resumed the commands under load, with [these scripts](../../checks/operator-commands/README.md), on 954a1de3 and 974a399e.
+An independent tester (a model) killed, suspended, repeated and resumed the commands under load, with these scripts, on 954a1de3 and 974a399e.
 All runs shared four overloaded CPUs, so they give no rates or times.
 
 ## What held
@@ -20,12 +20,12 @@ Reading found five of them, and the replacement of a host under its former ids t
 
 | Reproduction | Result |
 |---|---|
-| [standby-interrupted-start-allows-two-primaries](../../checks/reproductions/standby-interrupted-start-allows-two-primaries/README.md) | A seat was sold twice |
-| [operator-failed-checkpoint-trims-later](../../checks/reproductions/operator-failed-checkpoint-trims-later/README.md) | A command with exit code 1 later discarded a commit that the standby lacked |
-| [operator-returning-replaced-host-stops-cluster](../../checks/reproductions/operator-returning-replaced-host-stops-cluster/README.md) | The epoch kept changing, and one further failure could stop commits |
-| [operator-overlapping-restarts-stop-cluster](../../checks/reproductions/operator-overlapping-restarts-stop-cluster/README.md) | Both readers of a shard stopped together |
-| [operator-drop-succeeds-across-failover](../../checks/reproductions/operator-drop-succeeds-across-failover/README.md) | Exit code 0 with all records left |
-| [operator-local-resize-drops-capacity](../../checks/reproductions/operator-local-resize-drops-capacity/README.md) | A setting was removed |
+| standby-interrupted-start-allows-two-primaries | A seat was sold twice |
+| operator-failed-checkpoint-trims-later | A command with exit code 1 later discarded a commit that the standby lacked |
+| operator-returning-replaced-host-stops-cluster | The epoch kept changing, and one further failure could stop commits |
+| operator-overlapping-restarts-stop-cluster | Both readers of a shard stopped together |
+| operator-drop-succeeds-across-failover | Exit code 0 with all records left |
+| operator-local-resize-drops-capacity | A setting was removed |
 
 ## Not run
 

@@ -11,9 +11,12 @@ If such a record's tick is outstanding, it waits for that for up to 250 ms, beca
 
 **Cost.** One more read for such a commit, and none for tables without expiring records. `onsale --expiring-holds --idempotent-payments` creates each hold with a blind put.
 On 4 CPUs at tolerance 0, in alternating runs, it committed 28,600, 28,200 and 25,600 a second before, and 27,000, 25,300 and 24,300 after: 5 to 10% less. It was not measured at full size.
+On 14 CPUs of a quiet machine, 954a1de3 committed 129,145, 122,844 and 134,563 a second, and 09780a21 committed 114,539, 118,103 and 121,484, alternating: 9% less, with 3.6 us more in the gateways. That includes all fixes between them.
 
 **A bug of the first attempt,** which an independent tester (a model) found: time-holder-waits-for-own-pin. The read treated such records as overdue, so a holder that wrote its scanned holds waited for the end of its own pin, and starved.
 The read now ignores overdue records, and omits the keys of scans. The test is `commitsBlindPutOfHolderWithinItsPin`.
+
+**A second one,** found by another: while one shard had no reader, blind puts into it were refused if a record of another shard was due. They now commit without the purge (`commitsBlindPutsWhileOneShardHasNoReader`).
 
 **What remains.** The record expires, or is written and expires, between the gateway's check and the commit. Or the gateway has no report that names the table: the shard's readers are down or loading, the table's first expiring record is newer than their report, or the cluster version is below 6.
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,26 @@ class GatewayExpiryScenarioTest {
     cluster.runFor(DELAY);
 
     assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
+  }
+
+  @Test
+  void commitsBlindPutsWhileOneShardHasNoReader() {
+    holdPurges(cluster);
+    List<Key> keys = IntStream.range(0, 12).mapToObj(index -> Key.of("hold", "p" + index)).toList();
+    cluster.waitForResult(
+        client.commitConditionally(
+            DEFAULT,
+            List.of(),
+            writes -> keys.forEach(key -> writes.put(key, VALUE, TIME_TO_LIVE))));
+    cluster.getNode("reader-0").kill();
+    cluster.getNode("reader-2").kill();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    for (int index = 0; index < 12; index++) {
+      Key key = Key.of("hold", "new" + index);
+      var commit = client.commitConditionally(DEFAULT, List.of(), writes -> writes.put(key, VALUE));
+      assertThat(cluster.waitForResult(commit).position().value()).isPositive();
+    }
   }
 
   @Test

@@ -86,7 +86,7 @@ final class Purger {
       onEnd.run();
       return;
     }
-    new Overwrite(call, priority, blindKeys.isEmpty() ? 0 : nowMillis, onEnd)
+    new Overwrite(call, priority, blindKeys.isEmpty() ? 0 : nowMillis, hasReadUnpurgedRecord, onEnd)
         .readKeys(keys.stream().distinct().toList(), record.snapshot(), /* conflictPosition= */ 0);
   }
 
@@ -147,13 +147,19 @@ final class Purger {
     private final ClientCall call;
     private final Priority priority;
     private final Runnable onEnd;
+
+    /** False for blind writes, which commit while their shard has no reader. */
+    private final boolean needsReader;
+
     private int attemptCount;
 
     /** The commit's own stamp would expire records through this time. It is 0 after a tick. */
     private long tickMillis;
 
-    Overwrite(ClientCall call, Priority priority, long tickMillis, Runnable onEnd) {
+    Overwrite(
+        ClientCall call, Priority priority, long tickMillis, boolean needsReader, Runnable onEnd) {
       this.tickMillis = tickMillis;
+      this.needsReader = needsReader;
       this.call = call;
       this.priority = priority;
       this.onEnd = onEnd;
@@ -168,7 +174,11 @@ final class Purger {
           selector,
           keys,
           reply -> {
-            if (!(reply instanceof ReadReply read)) {
+            if (!needsReader
+                && reply instanceof Refusal refusal
+                && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+              onEnd.run();
+            } else if (!(reply instanceof ReadReply read)) {
               call.sendReply(reply);
             } else if (needsTick(read.time())) {
               awaitTick(keys, read.snapshot());
