@@ -22,3 +22,8 @@ The two sides differ only in whether a closure holds the transaction. Only a ful
 **Cost.** A transaction of one read and one put takes 620 to 690 us of the client's CPU instead of 410 to 490 (Node 20). Tracking the client's own reads too cost 1,000 to 1,100 us, mostly for stack traces. A function that leaves its own work of over 1 s behind now fails.
 
 **Tests.** The cases "commits nothing if …" in `misuse.test.mjs`, of which eight fail without the fix, and "commits beside work that cannot lose a write". They pass on Node 20 and 24. "commits nothing if the loser of a race writes later" is marked `todo`.
+
+## typescript-shared-deadline-commits-part
+
+**Found by** an independent tester (a model). **Open.** If two successive reads race against one timeout promise, the rest of the function counts as part of that loser, so a later missing `await` commits half a transfer. 0.4.0 did the same.
+The tester's fix, for which there was no time: in `WorkTracker.#listPendingWork`, a promise among the loser's creators leads to the race, and is no part of the loser. It passed the reproduction and 144 variants, but the repository's tests were not run on it.

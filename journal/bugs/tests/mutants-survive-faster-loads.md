@@ -12,3 +12,11 @@
 | `17-confirmed-before-fsync` | Not traced. The test read through the restarted node, which can repair a file. | `FileServiceTest.confirmsOnlyDurableBytes` compares the bytes on the disk. |
 
 An independent tester (a model) also found that `CheckpointTest`'s case of a partly loaded restore had been loosened to more than one start. It asserts exactly two again.
+
+## Three more, after the fixes of eviction and expiry
+
+| Mutant | Why it survived | New test |
+|---|---|---|
+| `untracked-read-without-time` | A cut-off gateway now refuses an overdue read itself. The client's check still matters at a gateway of 0.4.0. | `StaleExpiryScenarioTest.repeatsAttemptWhoseUntrackedReadHadNoTime` |
+| `unloaded-records-never-expire` | Presumably the second reader had loaded the record, and reported it as due. | `expiresRecordThatIsNotLoaded` also runs with one reader. |
+| `evict-then-keep-snapshot-of-replaced-record` | Something else ends that snapshot too; a read that waited during the load did not prevent it. Not traced. | `EvictionModelTest.discardsSnapshotsOfRecordThatNewerFilesLack` |

@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -212,8 +214,10 @@ class LazyLoadScenarioTest {
     assertThat(sumCounters("reader_expired_records")).isZero();
   }
 
-  @Test
-  void expiresRecordThatIsNotLoaded() {
+  /** A second reader loads the buckets in another order, and so can know of the record. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiresRecordThatIsNotLoaded(boolean hasSecondReader) {
     Key lastLoaded =
         IntStream.range(0, 100)
             .mapToObj(index -> Key.of("holds", "a" + index))
@@ -222,12 +226,19 @@ class LazyLoadScenarioTest {
     write(writes -> writes.put(lastLoaded, new byte[1], Duration.ofSeconds(1)));
     runCheckpoint();
     long expiryMillis = reader.getHealth().reader().logTimeMillis() + 1000;
-    restartReadersWithSlowScan();
+    if (hasSecondReader) {
+      restartReadersWithSlowScan();
+    } else {
+      readers.getLast().kill();
+      restartWithSlowScan(reader);
+      cluster.pollUntil("the reader serves", () -> reader.getHealth().reader().isReaderServing());
+    }
     var heldData = cluster.holdMessages(FileData.class);
 
     cluster.runFor(Duration.ofSeconds(2));
 
-    assertThat(readers).allMatch(node -> node.getMetric("reader_loading") == 1);
+    assertThat(hasSecondReader ? readers : List.of(reader))
+        .allMatch(node -> node.getMetric("reader_loading") == 1);
     assertThat(reader.getHealth().reader().logTimeMillis()).isGreaterThan(expiryMillis);
     heldData.releaseMessages();
     assertThat(readValue(lastLoaded)).isEmpty();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.Retry;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -104,6 +105,32 @@ class StaleExpiryScenarioTest {
     repair.run();
 
     assertThat(cluster.waitForResult(isHeld).value()).isFalse();
+  }
+
+  /** A gateway of the previous version would return this record even if it were overdue. */
+  @Test
+  void repeatsAttemptWhoseUntrackedReadHadNoTime() {
+    cluster.waitForResult(
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> writes.put(HOLD, new byte[1], Duration.ofMinutes(1))));
+    Runnable repair = cluster.getNetwork().blockLinks(LOG_IDS, List.of("gateway"));
+    cluster.runFor(OUTAGE);
+
+    var result =
+        client.runTransaction(transaction -> {
+          transaction.put(Key.of("order", "1"), new byte[1]);
+          return transaction
+              .get(Key.of("ticket", "1"))
+              .thenCompose(_ -> transaction.getSnapshotView().get(HOLD));
+        });
+    cluster.runFor(Duration.ofMillis(100));
+    repair.run();
+
+    assertThat(cluster.waitForResult(result).retries())
+        .extracting(Retry::cause)
+        .containsExactly(Retry.Cause.UNVALIDATED_READS);
   }
 
   private CompletableFuture<?> startScan() {

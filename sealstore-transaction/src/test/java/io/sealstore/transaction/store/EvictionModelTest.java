@@ -259,6 +259,22 @@ class EvictionModelTest {
   }
 
   @Test
+  void discardsSnapshotsOfRecordThatNewerFilesLack() {
+    putAndCopyAllPartitions();
+    evictPartitions(/* mayRaiseHorizon= */ true);
+    Key key = PARTITIONS.getFirst();
+    long position = Position.pack(++offset, 0);
+    applyWrite(position, key, /* valueSize= */ 1, Mutation.NO_EXPIRY);
+    assertThat(partitions.isResident(key.getPartitionHash())).isFalse();
+    assertThat(store.getHorizon()).isLessThan(position);
+
+    partitions.discardReplacedRecords(
+        BucketRange.getBucket(key.getPartitionHash()), Position.getSnapshotAt(offset));
+
+    assertThat(store.getHorizon()).isGreaterThanOrEqualTo(position);
+  }
+
+  @Test
   void lacksDeletedKeysBelowDiscardedSnapshot() {
     putAndCopyAllPartitions();
     store.discardDeletedKeys(BUCKETS, fileSnapshot);
