@@ -28,4 +28,4 @@ In the tester's scenario with a restart of the sequencer added, all six reads fa
 backlog of a failover. Writing the copies into the preallocated part of the log file was not tried: a start begins new files, and on Btrfs an overwrite needs space too.
 
 **Tests.** `MembershipScenarioTest.servesReadsWhileRejoinWaitsForSpaceToCopyEntries` and `servesReadsAfterFailoverWithoutSpaceToCopyEntries`.
-`servesReadsAfterFailoverWhileOtherProgramTakesEveryByte` is expected to fail.
+`servesReadsAfterFailoverWithoutFreeBytesAndFreeFiles` is expected to fail.

@@ -153,7 +153,7 @@ class MembershipScenarioTest {
   /** A task takes up to 12 s. One seed can pass by chance, and no oracle may fail. */
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/requests/slow-disks-repeat-epoch-changes.md",
+      value = "all-disks-hang-at-times",
       withExceptions = {CompletionException.class, AssertionFailedError.class})
   void commitsBeforeAndAfterFailoverWhileAllDisksHangAtTimes() {
     for (int seed = 1; seed <= 20; seed++) {

@@ -203,7 +203,7 @@ class SlowDiskLoadScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/time/slow-disks-collapse-goodput-and-expiry.md",
+      value = "saturation-starts-with-unknown-outcomes",
       withExceptions = AssertionFailedError.class)
   void leavesNoOutcomeUnknownWhenSaturationStarts() {
     limitDiskBandwidth();
@@ -216,7 +216,7 @@ class SlowDiskLoadScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/flow-control/saturated-link-repeats-epoch-changes.md",
+      value = "saturation-starts-with-unknown-outcomes",
       withExceptions = AssertionFailedError.class)
   void leavesNoOutcomeUnknownForRenewalsOnSaturatedLink() {
     limitSharedLinkBandwidth();

@@ -19,6 +19,7 @@ import io.sealstore.protocol.message.AdminMessage.TimeReply;
 import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.security.SettingsAdmin;
@@ -191,9 +192,36 @@ class AccessTest {
   }
 
   @Test
-  @ExpectedToFail(value = "grants-leak-metadata", withExceptions = AssertionError.class)
   void hidesNamesOfOtherTablesOnStatusPage() throws Exception {
-    assertThat(secure.getPath("marketing", "gateway-1", "/tables.json")).doesNotContain("payment");
+    assertThat(secure.getPath("read-only", "gateway-1", "/tables.json")).contains("payment");
+    assertThat(secure.getPath("marketing", "gateway-1", "/tables.json"))
+        .contains("permission_denied")
+        .doesNotContain("payment");
+  }
+
+  @Test
+  void hidesNamesOfOtherTablesInMetrics() throws Exception {
+    String readerId = "reader-" + (BucketRange.ofShard(0, 2).contains(getBucket(PAYMENT)) ? 1 : 2);
+    assertThat(secure.getPath("read-only", readerId, "/metrics")).contains("table=\"payment\"");
+    assertThat(secure.getPath("marketing", readerId, "/metrics"))
+        .contains("sealstore_")
+        .doesNotContain("payment");
+  }
+
+  @Test
+  void hidesNamesOfOtherTablesInBinaryProtocol() throws Exception {
+    assertThat(fetchTableSizes("read-only")).extracting(TableSize::name).contains("payment");
+    assertThatThrownBy(() -> fetchTableSizes("marketing")).hasMessageContaining("denied");
+  }
+
+  @Test
+  @ExpectedToFail(value = "grants-leak-metadata", withExceptions = AssertionError.class)
+  void hidesFeedsOfOtherTables() throws Exception {
+    secure.runCommand("feed create audit --table=payment").assertSuccess();
+    CommandResult result = secure.runCommand("feed list --identity=marketing");
+    secure.runCommand("feed delete audit").assertSuccess();
+
+    assertThat(result.output()).doesNotContain("payment");
   }
 
   @Test
@@ -400,6 +428,13 @@ class AccessTest {
 
       restored.runCommand("get payment p1 --identity=marketing").assertFailure("PERMISSION_DENIED");
       restored.runCommand("get event e1 --identity=marketing").assertSuccess();
+    }
+  }
+
+  private static List<TableSize> fetchTableSizes(String name) {
+    ClientConfig config = ClientConfig.load(secure.cluster().getClusterFile());
+    try (var admin = new SettingsAdmin(config.withIdentity(name))) {
+      return admin.fetchTableSizes();
     }
   }
 

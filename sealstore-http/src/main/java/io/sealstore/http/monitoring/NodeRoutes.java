@@ -1,6 +1,7 @@
 package io.sealstore.http.monitoring;
 
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.http.server.Request;
 import io.sealstore.http.server.Response;
 import io.sealstore.http.server.Route;
 import io.sealstore.http.server.SharedSettings;
@@ -23,7 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +63,9 @@ public final class NodeRoutes {
     Route metrics =
         createRoute(
             "/metrics",
-            () -> fetchMetrics().thenCombineAsync(fetchTables(), this::formatMetrics, httpThread));
+            request ->
+                fetchMetrics()
+                    .thenCombineAsync(fetchTables(request), this::formatMetrics, httpThread));
     return Stream.concat(Stream.of(metrics), getProbeRoutes().stream()).toList();
   }
 
@@ -70,25 +73,24 @@ public final class NodeRoutes {
   public List<Route> getProbeRoutes() {
     return List.of(
         createRoute(
-            "/health", () -> fetchMetrics().thenApplyAsync(NodeRoutes::formatHealth, httpThread)),
+            "/health", _ -> fetchMetrics().thenApplyAsync(NodeRoutes::formatHealth, httpThread)),
         createRoute(
-            "/ready",
-            () -> fetchMetrics().thenApplyAsync(NodeRoutes::formatReadiness, httpThread)));
+            "/ready", _ -> fetchMetrics().thenApplyAsync(NodeRoutes::formatReadiness, httpThread)));
   }
 
-  private static Route createRoute(String path, Supplier<CompletionStage<Response>> handler) {
-    return Route.ofGet(path, _ -> handler.get())
-        .withKind(Route.Kind.PROBE)
-        .withAccess(Access.MONITOR);
+  private static Route createRoute(
+      String path, Function<Request, CompletionStage<Response>> handler) {
+    return Route.ofGet(path, handler).withKind(Route.Kind.PROBE).withAccess(Access.MONITOR);
   }
 
   private CompletableFuture<MetricsReply> fetchMetrics() {
     return admin.sendRequest(node.id(), MetricsRequest::new, MetricsReply.class, TIMEOUT);
   }
 
-  /** The result is empty unless the node has a reader that serves. */
-  private CompletableFuture<List<TableSizesReply>> fetchTables() {
-    List<String> nodeIds = node.hasRole(Role.READER) ? List.of(node.id()) : List.of();
+  /** The result is empty unless the node has a reader that serves, and the client may see them. */
+  private CompletableFuture<List<TableSizesReply>> fetchTables(Request request) {
+    boolean hasTables = node.hasRole(Role.READER) && settings.canListTables(request.delegator());
+    List<String> nodeIds = hasTables ? List.of(node.id()) : List.of();
     return admin.collectReplies(nodeIds, TableSizesRequest::new, TableSizesReply.class, TIMEOUT);
   }
 

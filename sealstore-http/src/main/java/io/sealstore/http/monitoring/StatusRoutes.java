@@ -79,6 +79,7 @@ public final class StatusRoutes {
         Route.ofGet("/status.json", new CachedDocument(OVERVIEW_MAX_AGE, this::fetchOverview))
             .withAccess(Access.MONITOR),
         Route.ofGet("/tables.json", new CachedDocument(OVERVIEW_MAX_AGE, this::fetchTables))
+            .withKind(Route.Kind.ALL_TABLES)
             .withAccess(Access.MONITOR),
         Route.ofGet("/hot-keys.json", new CachedDocument(HOT_KEYS_MAX_AGE, this::fetchHotKeys))
             .withKind(Route.Kind.ALL_TABLES));

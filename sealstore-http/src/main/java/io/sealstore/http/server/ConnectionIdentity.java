@@ -81,7 +81,7 @@ final class ConnectionIdentity {
     }
     boolean needsAllTables = route.kind() == Route.Kind.ALL_TABLES;
     if (needsAllTables
-        ? !rule.canReadAllTables()
+        ? !rule.hasAccessToAllTables(route.access())
         : !rule.getHighestAccess().includes(route.access())) {
       throw createDenial(
           identity,

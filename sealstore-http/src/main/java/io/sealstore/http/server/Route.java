@@ -28,7 +28,7 @@ public record Route(
   /** Each kind has limits of its own, so that it cannot lock out another. */
   public enum Kind {
     REQUEST,
-    /** A request whose response can have keys of any table. */
+    /** A request whose response can have the name or keys of any table. */
     ALL_TABLES,
     /** Its response continues until the connection closes. */
     STREAM,

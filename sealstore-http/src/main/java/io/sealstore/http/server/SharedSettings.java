@@ -1,6 +1,7 @@
 package io.sealstore.http.server;
 
 import io.netty.channel.Channel;
+import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.ClusterSettings;
 import io.sealstore.transport.security.Identity;
 import io.sealstore.transport.security.IdentityRule;
@@ -30,6 +31,11 @@ public final class SharedSettings {
   /** Call this before {@link #getRule}. */
   boolean isKnown() {
     return isKnown;
+  }
+
+  /** Returns whether {@code identity}, which is null without TLS, may see every table's size. */
+  public boolean canListTables(@Nullable Identity identity) {
+    return identity == null || getRule(identity).hasAccessToAllTables(Access.MONITOR);
   }
 
   IdentityRule getRule(Identity identity) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sealstore.Key;
 import io.sealstore.protocol.message.AdminMessage.HotKeysRequest;
 import io.sealstore.protocol.message.AdminMessage.KeyLookupRequest;
+import io.sealstore.protocol.message.AdminMessage.TableSizesRequest;
 import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
@@ -101,6 +102,10 @@ final class TableGrants {
       case CloseKeyRequest closure -> checkKey(closure.key().createRecordKey(), Access.READ_WRITE);
       case ReserveRequest reservation -> checkKeys(reservation.claim().writes(), Access.READ_WRITE);
       case HotKeysRequest _, KeyLookupRequest _ -> checkAllTables();
+      case TableSizesRequest _ ->
+          rule.hasAccessToAllTables(Access.MONITOR)
+              ? null
+              : describeGrant(TablePattern.ALL_TABLES, Access.MONITOR);
       // These name no key.
       case ValidateRequest _,
           UnreserveRequest _,

@@ -44,7 +44,13 @@ public record IdentityRule(boolean isRevoked, Map<String, Access> grants, long r
   }
 
   public boolean canReadAllTables() {
-    return grants.getOrDefault(ALL_TABLES, Access.MONITOR).includes(Access.READ_ONLY);
+    return hasAccessToAllTables(Access.READ_ONLY);
+  }
+
+  /** Returns whether a grant for {@code *} includes {@code access}. */
+  public boolean hasAccessToAllTables(Access access) {
+    Access granted = grants.get(ALL_TABLES);
+    return granted != null && granted.includes(access);
   }
 
   /** Returns whether this rule denies anything that {@code previous} permits. */
