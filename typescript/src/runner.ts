@@ -111,7 +111,7 @@ export class TransactionRunner<Value> {
     return run.status === "rejected" ? run : { status: "fulfilled", value: { isDuplicate: false, value: run.value } };
   }
 
-  /** Rejects unless the transaction has all writes of the function, even those of work that it has not awaited. */
+  /** Also rejects if work that the function has not awaited uses the transaction before the commit. */
   async #runFunction(attempt: Attempt, transaction: Transaction): Promise<Value> {
     const tracker = new WorkTracker();
     try {
@@ -121,7 +121,7 @@ export class TransactionRunner<Value> {
       if (run.status === "rejected") {
         throw run.reason;
       }
-      await tracker.waitForWork().finally(() => transaction.checkNoLateCall());
+      await tracker.waitForWork(this.#deadline).finally(() => transaction.checkNoLateCall());
       return run.value;
     } finally {
       tracker.close();

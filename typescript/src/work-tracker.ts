@@ -1,8 +1,9 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { promiseHooks } from "node:v8";
+import type { Deadline } from "./deadline.js";
 
-/** The longest wait for work that a function has not awaited. */
+/** The longest wait for work that a function has not awaited. It also leaves half of the remaining time. */
 const MAX_WAIT_MILLIS = 1000;
 
 /** The stack frames between the hook and the code that creates a promise. */
@@ -11,11 +12,10 @@ const HOOK_FRAME = /node:internal\/(promise_hooks|util)|(Promise|\.then|\.withRe
 /** These stop waiting for some arguments, such as a timeout. */
 const RACE_FRAME = /\.(race|any) \(<anonymous>\)/;
 
+const CATCH_FRAME = /\.catch \(<anonymous>\)/;
+
 /** Web streams, and thus fetch, keep promises for events that may never occur. */
 const WEB_STREAM_FRAME = /node:internal\/(webstreams|deps\/undici)|eosWeb/;
-
-const RUNTIME_FRAME = /[( ]node:|\(<anonymous>\)/;
-const LIBRARY_FRAME = /[/\\]node_modules[/\\]/;
 
 const IGNORES_REJECTIONS = /--unhandled-rejections[= ](warn|none)( |$)/.test(
   [process.env.NODE_OPTIONS, ...process.execArgv].join(" "),
@@ -38,6 +38,11 @@ interface IndexRange {
   readonly creator?: Promise<unknown>;
   readonly firstIndex: number;
   readonly lastIndex: number;
+}
+
+/** An async function that has ended, and what it had created before its first `await`. */
+interface EndedCall extends IndexRange {
+  readonly awaitStates: readonly PromiseState[];
 }
 
 const currentTracker = new AsyncLocalStorage<WorkTracker | undefined>();
@@ -71,23 +76,22 @@ export class WorkTracker {
     return currentTracker.run(this, run);
   }
 
-  /** Waits for the work that the function has not awaited. Rejects if that fails, or is its own and does not end. */
-  async waitForWork(): Promise<void> {
+  /**
+   * Waits for the work that the function has not awaited, and rejects if that fails unhandled. Work that stays pending is
+   * no error: a shared queue or pool runs the tasks of others in the context of its first caller.
+   */
+  async waitForWork(deadline: Deadline): Promise<void> {
     await setImmediate();
-    const endMillis = performance.now() + MAX_WAIT_MILLIS;
-    let states = this.#listPendingWork();
-    for (; states.length > 0 && performance.now() < endMillis; states = this.#listPendingWork()) {
+    const startMillis = performance.now();
+    while (this.#listPendingWork().length > 0) {
+      const waitMillis = performance.now() - startMillis;
+      if (waitMillis >= MAX_WAIT_MILLIS || deadline.endsWithin(waitMillis)) {
+        break;
+      }
       await sleep(1);
     }
     if (this.#unhandledErrors.length > 0) {
       throw this.#unhandledErrors[0];
-    }
-    const state = states.find(isApplicationWork);
-    if (state) {
-      throw new Error(
-        `the transaction's function must await all of its work, but a promise was still pending ${MAX_WAIT_MILLIS} ms` +
-          ` after its end; that promise was created\n${getCallerFrames(state).join("\n")}`,
-      );
     }
   }
 
@@ -106,35 +110,22 @@ export class WorkTracker {
     // The result of a race has no parent. While it is pending, no argument of that call has lost.
     const undecidedCalls = new Set(raceStates.filter((state) => !state.parent).map(formatCall));
     const loserStates = raceStates.filter((state) => !undecidedCalls.has(formatCall(state)));
-    if (loserStates.length === 0) {
-      return states;
-    }
-    const endedCalls = this.#listEndedCalls();
-    const steps = loserStates.flatMap((loser) =>
-      listAncestors(loser, "parent")
-        .filter((state) => this.#pendingStates.has(state))
-        .map((state) => ({ state, creator: state.creator, firstIndex: 0, lastIndex: loser.index })),
-    );
-    // No hook shows what an async function awaits, so a loser includes all that was created in the same step, except
-    // by async functions that have ended, such as the winner.
-    const isPartOfLoser = (state: PromiseState) =>
-      steps.some(
-        (step) =>
-          containsState(step, state) &&
-          !endedCalls.some((call) => containsState(call, state) && !containsState(call, step.state)),
-      );
-    return states.filter((state) => !listAncestors(state, "creator").some(isPartOfLoser));
+    return loserStates.length === 0 ? states : excludeLosers(states, loserStates, this.#listEndedCalls());
   }
 
-  /** Returns what each async function that has ended had created before its first `await`. */
-  #listEndedCalls(): IndexRange[] {
+  #listEndedCalls(): EndedCall[] {
     // A function that has returned a pending promise counts as settled, but its continuations are still pending.
     const awaitedStates = new Set([...this.#pendingStates].map((state) => findState(state.parent)));
     return this.#settlements
       .filter(({ state }) => !awaitedStates.has(state) && isAsyncFunctionResult(state))
       .map(({ state, settler, lastIndex }) => {
-        const firstAwait = settler && listAncestors(settler, "creator", state.index + 1).at(-1);
-        return { creator: state.creator, firstIndex: state.index, lastIndex: firstAwait?.index ?? lastIndex };
+        const awaitStates = settler ? listAncestors(settler, "creator", state.index + 1) : [];
+        return {
+          creator: state.creator,
+          firstIndex: state.index,
+          lastIndex: awaitStates.at(-1)?.index ?? lastIndex,
+          awaitStates,
+        };
       });
   }
 
@@ -192,11 +183,50 @@ export class WorkTracker {
   }
 }
 
-/** Excludes what may be pending on purpose: the promises of libraries, and a `new Promise` that nothing continues. */
-function isApplicationWork(state: PromiseState): boolean {
-  const frame = getCallerFrames(state).find((next) => !RUNTIME_FRAME.test(next));
-  const runsCode = state.parent !== undefined || isCreatedBy(state, RUNTIME_FRAME);
-  return runsCode && frame !== undefined && !LIBRARY_FRAME.test(frame);
+/**
+ * Each of `loserStates` is a race's continuation of a pending argument. No hook shows what an async function awaits, so
+ * a loser includes all that was created in the same step, except by `endedCalls`, such as the winner and the caller.
+ */
+function excludeLosers(states: PromiseState[], loserStates: PromiseState[], endedCalls: EndedCall[]): PromiseState[] {
+  const endedAwaitStates = new Set(endedCalls.flatMap((call) => call.awaitStates));
+  const steps = loserStates.map((loser) => createStep(loser, loser));
+  const isInStep = (state: PromiseState) =>
+    !endedAwaitStates.has(state) &&
+    steps.some(
+      (step) =>
+        containsState(step, state) &&
+        step.caller !== state &&
+        !endedCalls.some((call) => containsState(call, state) && !containsState(call, step.state)),
+    );
+  const isHandlerOfLoser = (state: PromiseState) =>
+    loserStates.some(
+      (loser) => loser.parent === state.parent && (state.index <= loser.index || isCreatedBy(state, CATCH_FRAME)),
+    );
+
+  // A loser also includes the steps of the promises that it waits for, such as a deadline that several races share.
+  const workStates = new Set(states);
+  for (let stepCount = 0; stepCount < steps.length;) {
+    stepCount = steps.length;
+    for (const state of workStates) {
+      if (listAncestors(state, "creator").some(isInStep) || listAncestors(state, "parent").some(isHandlerOfLoser)) {
+        workStates.delete(state);
+        const parent = findState(state.parent);
+        // A race in the parent's own step shows where that step's part of the loser ends.
+        const race = loserStates.find((loser) => loser.parent === state.parent && loser.creator === parent?.creator);
+        if (parent?.tracker === state.tracker && (race ?? state) === state) {
+          steps.push(createStep(parent, state));
+        }
+      }
+    }
+  }
+  return [...workStates];
+}
+
+/** Returns what the creator of `state` has created before `waiter`. Its `caller` leads to `waiter`, and so is no loser. */
+function createStep(state: PromiseState, waiter: PromiseState) {
+  const ancestors = waiter.creator === state.creator ? [] : listAncestors(waiter, "creator");
+  const caller = ancestors.find((ancestor) => ancestor.creator === state.creator && ancestor !== state);
+  return { state, creator: state.creator, firstIndex: 0, lastIndex: waiter.index, caller };
 }
 
 /** Every other promise without a parent is created by a built-in function. */

@@ -7,8 +7,12 @@ import { finished } from "node:stream/promises";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
-import { runInThisContext } from "node:vm";
 import { connectClient, createIdempotencyKey, createPartition, GATEWAY_URL, readText, TABLE } from "./cluster.mjs";
+
+/** The commit then waits for pending work until that ends, however slow the machine is. */
+const stopClock = (context) => context.mock.method(performance, "now", () => 0);
+
+const tryCall = (run) => () => (async () => run())().catch(() => {});
 
 test("commits nothing if a write follows a read that the function has not awaited", async (context) => {
   const client = connectClient(context);
@@ -58,39 +62,42 @@ test("commits nothing if work without a read follows the function's end", async 
   const client = connectClient(context);
   const [from, to] = ["from", "to"].map(createPartition().createKey);
 
-  const call = client.runTransaction((transaction) => {
-    transaction.put(from, "-5");
-    setImmediate(() => call.then(() => transaction.put(to, "5")).catch(() => {}));
-  });
-  await Promise.allSettled([call]);
+  await assert.rejects(
+    client.runTransaction((transaction) => {
+      transaction.put(from, "-5");
+      setImmediate(tryCall(() => transaction.put(to, "5")));
+    }),
+    /must await all of its work/,
+  );
 
   assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
 });
 
-const sharedPromise = new Promise(() => {});
-const tryCall = (run) => () => (async () => run())().catch(() => {});
-
-/** Each returns the promise that the transaction's function fails to await. */
+/** Each returns the promise that the transaction's function fails to await. `sharedPromise` is settled after its end. */
 const UNAWAITED_WORK = {
   "a timer": async (write) => write(await setTimeout(50)),
   "a file": (write) => readFile(import.meta.filename).then(write),
   "a fetch": (write) => fetch(`${GATEWAY_URL}/ready`).then(write),
   // biome-ignore lint/suspicious/noThenProperty: database clients return such objects
   "a thenable": async (write) => write(await { then: (resolve) => globalThis.setTimeout(resolve, 50) }),
-  "a promise from outside of the function": async (write) => write(await sharedPromise),
-  "a race": (write) => Promise.race([sharedPromise.then(write), sharedPromise]),
+  "a promise from outside of the function": async (write, sharedPromise) => write(await sharedPromise),
+  "a race": (write, sharedPromise) => Promise.race([sharedPromise.then(write), sharedPromise]),
   "a stream": (write) => finished(createReadStream(import.meta.filename).once("data", tryCall(write))),
 };
 
 for (const [name, startWork] of Object.entries(UNAWAITED_WORK)) {
   test(`commits nothing if work that is not awaited waits for ${name}`, async (context) => {
+    stopClock(context);
     const client = connectClient(context);
     const [from, to] = ["from", "to"].map(createPartition().createKey);
+    const events = new EventEmitter();
+    const sharedPromise = once(events, "ready");
 
     await assert.rejects(
       client.runTransaction((transaction) => {
         transaction.put(from, "-5");
-        startWork(() => transaction.put(to, "5")).catch(() => {});
+        startWork(() => transaction.put(to, "5"), sharedPromise).catch(() => {});
+        globalThis.setTimeout(() => events.emit("ready"), 50);
       }),
       /must await all of its work/,
     );
@@ -145,6 +152,20 @@ const PRICE_LOOKUPS = {
     await fetchPrice();
     return Promise.race([fetchPrice(), timeout]);
   },
+  "an async function that awaits a timer from before an await": async () => {
+    const timeout = sleepLong().then(throwTimeout);
+    await fetchPrice();
+    return Promise.race([fetchPrice(), (async () => await timeout)()]);
+  },
+  "a shared timer that gets handlers between and after its races": async () => {
+    const timeout = sleepLong();
+    await Promise.race([fetchPrice(), timeout]);
+    timeout.then(throwTimeout);
+    await fetchPrice();
+    const price = await Promise.race([fetchPrice(), timeout]);
+    timeout.catch(() => {});
+    return price;
+  },
   "an async function that continues": async () => {
     const price = await Promise.any([fetchPrice(), (async () => [await setTimeout(10), await sleepLong()])()]);
     await setTimeout(20);
@@ -170,18 +191,11 @@ const PRICE_LOOKUPS = {
     } catch {}
     return fetchPrice();
   },
-  "a library's continuation": () => {
-    runInThisContext("new Promise(() => {}).then(() => {})", { filename: "/node_modules/pool/index.js" });
-    return fetchPrice();
-  },
-  "a promise that nothing continues": () => {
-    new Promise(() => {});
-    return fetchPrice();
-  },
 };
 
 for (const [name, lookUpPrice] of Object.entries(PRICE_LOOKUPS)) {
-  test(`commits after a lookup with ${name}`, async (context) => {
+  test(`commits without a wait after a lookup with ${name}`, { timeout: 120_000 }, async (context) => {
+    stopClock(context);
     const client = connectClient(context);
     const key = createPartition().createKey("seat");
 
@@ -193,6 +207,7 @@ for (const [name, lookUpPrice] of Object.entries(PRICE_LOOKUPS)) {
 
 for (const readCount of [0, 1, 2]) {
   test(`commits nothing if an await is missing in the winner of a race, after readCount=${readCount}`, async (context) => {
+    stopClock(context);
     const client = connectClient(context);
     const [from, to] = ["from", "to"].map(createPartition().createKey);
     const transfer = async (transaction) => {
@@ -211,6 +226,7 @@ for (const readCount of [0, 1, 2]) {
 }
 
 test("commits nothing if an await is missing after a race", async (context) => {
+  stopClock(context);
   const client = connectClient(context);
   const [from, to] = ["from", "to"].map(createPartition().createKey);
 
@@ -225,19 +241,101 @@ test("commits nothing if an await is missing after a race", async (context) => {
   assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
 });
 
-test("commits nothing if the loser of a race writes later", {
-  todo: "typescript-late-call-commits-part",
-}, async (context) => {
-  const client = connectClient(context);
-  const [from, to] = ["from", "to"].map(createPartition().createKey);
+/** Each races reads against one timeout, and then calls `transfer`. */
+const SHARED_TIMEOUT_USES = {
+  "two awaited races": async (startTimeout, transfer) => {
+    const readInTime = startTimeout();
+    await readInTime();
+    await readInTime();
+    transfer();
+  },
+  "a race in a callee": async (startTimeout, transfer) => {
+    const readInTime = startTimeout();
+    await (async () => [await setTimeout(1), await readInTime()])();
+    transfer();
+  },
+  "a race in a function that returns a promise": async (startTimeout, transfer) => {
+    const readInTime = startTimeout();
+    await setTimeout(1);
+    await readInTime();
+    transfer();
+    return fetchPrice();
+  },
+  "two chained races": (startTimeout, transfer) => {
+    const readInTime = startTimeout();
+    return readInTime().then(readInTime).then(transfer);
+  },
+};
 
-  const call = client.runTransaction(async (transaction) => {
-    transaction.put(from, "-5");
-    await Promise.race([sharedPromise.then(() => transaction.put(to, "5")), undefined]);
+for (const [name, runSteps] of Object.entries(SHARED_TIMEOUT_USES)) {
+  test(`commits nothing if an await is missing after a shared timeout of ${name}`, async (context) => {
+    stopClock(context);
+    const client = connectClient(context);
+    const [from, to] = ["from", "to"].map(createPartition().createKey);
+
+    await assert.rejects(
+      client.runTransaction((transaction) => {
+        const startTimeout = () => {
+          const timeout = sleepLong().then(throwTimeout);
+          return () => Promise.race([transaction.get(from), timeout]);
+        };
+        const transfer = () => {
+          transaction.put(from, "-5");
+          setTimeout(200).then(tryCall(() => transaction.put(to, "5")));
+        };
+        return runSteps(startTimeout, transfer);
+      }),
+      /must await all of its work/,
+    );
+
+    assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
   });
-  await Promise.allSettled([call]);
+}
 
-  assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
+/** The known issue typescript-late-call-commits-part. Each leaves `work` behind, which writes after the commit. */
+const UNDETECTED_WORK = {
+  "the loser of a race": (work) => Promise.race([work, undefined]),
+  "work that outlasts the wait": () => {},
+};
+
+for (const [name, leaveWork] of Object.entries(UNDETECTED_WORK)) {
+  test(`is expected to commit half a transfer whose other half is ${name}`, async (context) => {
+    const client = connectClient(context);
+    const [from, to] = ["from", "to"].map(createPartition().createKey);
+    const events = new EventEmitter();
+    const callEnd = once(events, "end");
+    let work;
+
+    await client.runTransaction(async (transaction) => {
+      transaction.put(from, "-5");
+      work = callEnd.then(() => transaction.put(to, "5"));
+      await leaveWork(work);
+    });
+    events.emit("end");
+
+    await assert.rejects(work, /must await all of its work/);
+    assert.deepEqual([await readText(client, from), await readText(client, to)], ["-5", undefined]);
+  });
+}
+
+test("leaves time for the commit beside a promise that stays pending", async (context) => {
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => (nowMillis += 10));
+
+  await connectClient(context, GATEWAY_URL, 1000).runTransaction(() => void new Promise(() => {}).then(throwTimeout));
+
+  assert.ok(nowMillis < 600, `nowMillis=${nowMillis}`);
+});
+
+test("commits while a shared limiter runs another caller's task in the function's context", async (context) => {
+  const client = connectClient(context);
+  const key = createPartition().createKey("seat");
+  const queuedTasks = [async () => await sleepLong()];
+  const runLimited = (task) => task().finally(() => void queuedTasks.shift()?.());
+
+  await client.runTransaction(async (transaction) => transaction.put(key, await runLimited(fetchPrice)));
+
+  assert.equal(await readText(client, key), "80");
 });
 
 test("commits beside work that cannot lose a write", async (context) => {

@@ -6,7 +6,7 @@
 
 **Cause.** The client saw only work that was waiting for one of the transaction's reads, not for a timer, a file or another service.
 
-**Fix.** `WorkTracker` records every promise that the function and its callees create, with `v8.promiseHooks` and an `AsyncLocalStorage`. The commit waits up to 1 s for them. It fails if one then uses the transaction, has an unhandled rejection, or is still pending and was created by the application's code; that error shows where.
+**Fix.** `WorkTracker` records every promise that the function and its callees create, with `v8.promiseHooks` and an `AsyncLocalStorage`. The commit waits up to 1 s for them. It fails if one then uses the transaction, or has an unhandled rejection.
 An earlier attempt rejected this, because it would refuse background work such as logging. Waiting for that work keeps it legal.
 
 **Open.** Three kinds of late work equal correct programs, [which a stricter rule refused](typescript-timeout-race-refuses-commit.md):
@@ -15,15 +15,10 @@ An earlier attempt rejected this, because it would refuse background work such a
 |---|---|
 | A plain callback, such as that of a timer or an emitter | The idle timer of a connection pool |
 | The loser of a race, or work that was started in the same synchronous step | `Promise.race([lookup, timeout.then(throwTimeout)])` |
-| A library's promise, after over 1 s | A connection's loop that starts at its first use |
+| Any promise, after over 1 s | A connection's loop that starts at its first use, or [a shared limiter](typescript-shared-limiter-refuses-commit.md) |
 
 The two sides differ only in whether a closure holds the transaction. Only a full garbage collection could tell that, at each such commit. Java and Python have the same limit with threads.
 
-**Cost.** A transaction of one read and one put takes 620 to 690 us of the client's CPU instead of 410 to 490 (Node 20). Tracking the client's own reads too cost 1,000 to 1,100 us, mostly for stack traces. A function that leaves its own work of over 1 s behind now fails.
+**Cost.** A transaction of one read and one put takes 620 to 690 us of the client's CPU instead of 410 to 490 (Node 20). Tracking the client's own reads too cost 1,000 to 1,100 us, mostly for stack traces.
 
-**Tests.** The cases "commits nothing if …" in `misuse.test.mjs`, of which eight fail without the fix, and "commits beside work that cannot lose a write". They pass on Node 20 and 24. "commits nothing if the loser of a race writes later" is marked `todo`.
-
-## typescript-shared-deadline-commits-part
-
-**Found by** an independent tester (a model). **Open.** If two successive reads race against one timeout promise, the rest of the function counts as part of that loser, so a later missing `await` commits half a transfer. 0.4.0 did the same.
-The tester's fix, for which there was no time: in `WorkTracker.#listPendingWork`, a promise among the loser's creators leads to the race, and is no part of the loser. It passed the reproduction and 144 variants, but the repository's tests were not run on it.
+**Tests.** The cases "commits nothing if …" in `misuse.test.mjs`, of which eight fail without the fix, and "commits beside work that cannot lose a write". They pass on Node 20 and 24. The cases "is expected to commit half a transfer …" assert the open bug, so they fail once it is fixed. They replace a `todo`, whose loser never wrote and which accepted any failure.
