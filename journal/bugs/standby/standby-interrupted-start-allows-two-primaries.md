@@ -22,6 +22,6 @@ And a primary that died just after its last step left the previous standby unawa
 The same holds after a `standby stop` of an unavailable primary that was killed between its two steps, because a repeat no longer finds that standby in the layout.
 A second replacement is refused until the first has finished. It used to drop the newer standby, which could be promoted (standby-second-replacement-allows-two-primaries, by an independent tester, a model).
 
-**Cost.** One more epoch change per replacement. Until then `status` lists a problem, and a restart of all layout servers needs the previous standby or `standby stop`. A change of grants or quotas lists that standby as unconfirmed. `checkpoint --erase` and a rotation do not ask it: like any replaced standby, it keeps its data until the operator deletes it.
+**Cost.** One more epoch change per replacement. Until then `status` lists a problem, and a restart of all layout servers needs the previous standby or `standby stop`. A change of grants or quotas lists that standby as unconfirmed. `checkpoint --erase` and a rotation [ask it too](../security/previous-standby-is-not-asked.md).
 
 **Tests.** In `ReturningPrimaryScenarioTest`, `needsPreviousStandbyUntilItsReplacementHasFinished`, `refusesThirdStandbyDuringReplacement`, `needsOnlyNewStandbyAfterReplacement` and `promotesReleasedStandbyOnlyAfterItsNextStart`. `StandbyReplacementTest`. `standby_return_model.pml` has two mutants for it.

@@ -31,7 +31,7 @@ final class CheckpointCommand implements Callable<Integer> {
 
   @Option(
       names = "--erase",
-      description = "Also wait for named feeds, and exit with 3 if they or a standby keep the log.")
+      description = "Also wait for named feeds, and exit with 3 if they or any node keep the log.")
   boolean shouldErase;
 
   @Override
@@ -60,7 +60,7 @@ final class CheckpointCommand implements Callable<Integer> {
               "holdingFeeds",
               result.feedNames()),
           text);
-      return report.hasUntrimmedReplica() || (shouldErase && report.hasUntrimmedStandby())
+      return report.hasUntrimmedReplica() || (shouldErase && !nodeIds.isEmpty())
           ? UNTRIMMED_REPLICA_EXIT_CODE
           : ExitCode.OK;
     }

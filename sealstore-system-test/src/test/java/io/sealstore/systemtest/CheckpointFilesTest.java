@@ -163,6 +163,18 @@ class CheckpointFilesTest {
     assertThat(findFiles(marker)).allMatch(file -> file.toString().endsWith(".free"));
   }
 
+  @Test
+  void confirmsNoErasureWhileSpareIsDown() throws Exception {
+    var topology = new LocalTopology(/* basePort= */ 7100, 0, 1, /* spareCount= */ 1, 1, 1, 1);
+    cluster = new ProcessCluster(directory.resolve("source"), topology);
+    cluster.startNodes();
+    cluster.killNode("storage-2");
+
+    cluster.runSubcommand("checkpoint").assertSuccess();
+    assertThat(cluster.runSubcommand("checkpoint", "--erase", "--json").assertUnconfirmed())
+        .contains("storage-2");
+  }
+
   /** The feed has acknowledged the delete, but holds later entries of the same log file. */
   @Test
   void erasesLogFilesOnceFeedAcknowledges() throws Exception {

@@ -113,6 +113,29 @@ class SecureStandbyTest {
         .isEmpty();
   }
 
+  @Test
+  void rotationAndErasureAwaitPreviousStandby() throws Exception {
+    west.runCommand("standby start --primary=" + getFile(east)).assertSuccess();
+    SecureCluster north = createCluster("north");
+    try (north) {
+      startWithOptions(north, "--for-standby", "--authority-of=" + getFile(east));
+      // West answers, but cannot store its release.
+      west.cluster().killNode("storage-1");
+      north.runCommand("standby start --primary=" + getFile(east)).assertUnconfirmed();
+
+      assertThat(east.runCommand("checkpoint --erase --json").assertUnconfirmed())
+          .contains("previous-standby/storage-1");
+
+      east.runCommand("credentials add-authority").assertSuccess();
+      north.runCommand("credentials add-authority --authority-of=" + getFile(east)).assertSuccess();
+      east.runCommand("credentials renew").assertFailure("previous-standby/reader-1");
+      west.cluster().killNodes();
+      east.runCommand("credentials renew").assertSuccess();
+      north.runCommand("credentials renew").assertSuccess();
+      east.runCommand("credentials retire-authorities").assertFailure("previous standby answers");
+    }
+  }
+
   private void waitForStaleRead(String name, String expectedText) throws Exception {
     Polling.waitUntil(
         ProcessCluster.TIMEOUT,

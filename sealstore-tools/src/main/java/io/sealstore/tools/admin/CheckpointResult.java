@@ -57,8 +57,8 @@ public record CheckpointResult(long trimOffset, List<String> feedNames, TrimRepo
 
   private static TrimReport fetchReport(ClusterAdmin admin, long trimOffset)
       throws IOException, InterruptedException {
-    try (PeerCluster standby = admin.connectPeer(admin.fetchLayout())) {
-      return TrimReport.fetchReport(admin, standby, trimOffset);
+    try {
+      return TrimReport.fetchReport(admin, trimOffset);
     } catch (IOException e) {
       throw new IncompleteCommandException(
           "the log is trimmed, but %s; repeat this command".formatted(e.getMessage()), e);

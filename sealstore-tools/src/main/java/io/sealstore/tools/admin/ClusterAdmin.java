@@ -413,6 +413,11 @@ public final class ClusterAdmin implements AutoCloseable {
     return PeerCluster.connect(layout, credentials);
   }
 
+  /** Returns null unless {@code layout} names a standby whose replacement is unfinished. */
+  public @Nullable PeerCluster connectPreviousStandby(Layout layout) {
+    return PeerCluster.connectPrevious(layout, credentials);
+  }
+
   public AdminClient getClient() {
     return client;
   }

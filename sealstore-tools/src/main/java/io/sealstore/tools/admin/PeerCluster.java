@@ -4,6 +4,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.NodeAddress;
 import io.sealstore.protocol.log.RemoteCluster;
+import io.sealstore.protocol.log.Succession;
 import io.sealstore.protocol.message.AdminMessage.NodeListReply;
 import io.sealstore.protocol.message.AdminMessage.NodeListRequest;
 import io.sealstore.transport.AdminClient;
@@ -22,8 +23,8 @@ public final class PeerCluster implements AutoCloseable {
   /** Precedes the id of each of its nodes in the result of a command. */
   public static final String NODE_ID_PREFIX = "standby/";
 
-  /** Stands for the nodes of a standby whose replacement is unfinished. No command asks them. */
-  public static final String PREVIOUS_NODES = "previous-standby/*";
+  /** Replaces {@link #NODE_ID_PREFIX} for a standby whose replacement is unfinished. */
+  public static final String PREVIOUS_NODE_ID_PREFIX = "previous-standby/";
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
@@ -42,6 +43,14 @@ public final class PeerCluster implements AutoCloseable {
   static @Nullable PeerCluster connect(Layout layout, @Nullable Credentials credentials) {
     return layout.getReplication().hasPeer()
         ? new PeerCluster(layout.getReplication().peer(), credentials)
+        : null;
+  }
+
+  /** Returns null unless the cluster of {@code layout} is replacing its standby. */
+  static @Nullable PeerCluster connectPrevious(Layout layout, @Nullable Credentials credentials) {
+    Succession succession = layout.getReplication().succession();
+    return succession.hasPreviousStandby()
+        ? new PeerCluster(succession.previousStandby(), credentials)
         : null;
   }
 

@@ -1,12 +1,15 @@
 package io.sealstore.tools.admin;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.FileMessage.Inventory;
 import io.sealstore.protocol.message.FileMessage.InventoryRequest;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.transport.AdminClient;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The storage nodes that may still hold trimmed entries or replaced files. A checkpoint waits
  * neither for spares nor for a replica that is silent towards its reader, so each node is asked.
  *
- * @param untrimmedNodeIds those that do not answer, or have not deleted both, also of the standby
+ * @param untrimmedNodeIds those that do not answer, or have not deleted both, also of the standbys
  * @param hasUntrimmedReplica whether the layout names one of them, or is unknown
  */
 public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedReplica) {
@@ -33,13 +36,37 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
     UNREACHABLE
   }
 
+  private record StorageNode(AdminClient client, String prefix, String id) {}
+
   /** Waits briefly for replicas, and for other nodes that answer, to reach {@code trimOffset}. */
-  public static TrimReport fetchReport(
-      ClusterAdmin admin, @Nullable PeerCluster standby, long trimOffset)
-      throws InterruptedException {
+  public static TrimReport fetchReport(ClusterAdmin admin, long trimOffset)
+      throws IOException, InterruptedException {
+    Layout layout = admin.fetchLayout();
+    try (PeerCluster standby = admin.connectPeer(layout);
+        PeerCluster previousStandby = admin.connectPreviousStandby(layout)) {
+      List<StorageNode> nodes = new ArrayList<>();
+      for (String nodeId : admin.getConfig().toTopology().getNodeIds(Role.STORAGE)) {
+        nodes.add(new StorageNode(admin.getClient(), /* prefix= */ "", nodeId));
+      }
+      nodes.addAll(listStorageNodes(standby, PeerCluster.NODE_ID_PREFIX));
+      nodes.addAll(listStorageNodes(previousStandby, PeerCluster.PREVIOUS_NODE_ID_PREFIX));
+      return waitForTrim(admin, nodes, trimOffset);
+    }
+  }
+
+  private static List<StorageNode> listStorageNodes(@Nullable PeerCluster cluster, String prefix) {
+    return cluster == null
+        ? List.of()
+        : cluster.getNodeIds(Role.STORAGE).stream()
+            .map(nodeId -> new StorageNode(cluster.getClient(), prefix, nodeId))
+            .toList();
+  }
+
+  private static TrimReport waitForTrim(
+      ClusterAdmin admin, List<StorageNode> nodes, long trimOffset) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + COPY_TIMEOUT.toNanos();
     while (true) {
-      Map<String, TrimState> statesById = fetchUntrimmedStates(admin, standby, trimOffset);
+      Map<String, TrimState> statesById = fetchUntrimmedStates(nodes, trimOffset);
       List<String> nodeIds = List.copyOf(statesById.keySet());
       boolean hasReplica = !nodeIds.isEmpty() && mayContainReplica(admin, nodeIds);
       boolean isPending = hasReplica || statesById.containsValue(TrimState.PENDING);
@@ -48,10 +75,6 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
       }
       Thread.sleep(POLL_INTERVAL);
     }
-  }
-
-  public boolean hasUntrimmedStandby() {
-    return untrimmedNodeIds.stream().anyMatch(id -> id.startsWith(PeerCluster.NODE_ID_PREFIX));
   }
 
   /**
@@ -66,17 +89,10 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
   }
 
   private static Map<String, TrimState> fetchUntrimmedStates(
-      ClusterAdmin admin, @Nullable PeerCluster standby, long trimOffset) {
+      List<StorageNode> nodes, long trimOffset) {
     Map<String, CompletableFuture<TrimState>> repliesById = new TreeMap<>();
-    for (String nodeId : admin.getConfig().toTopology().getNodeIds(Role.STORAGE)) {
-      repliesById.put(nodeId, fetchState(admin.getClient(), nodeId, trimOffset));
-    }
-    if (standby != null) {
-      for (String nodeId : standby.getNodeIds(Role.STORAGE)) {
-        repliesById.put(
-            PeerCluster.NODE_ID_PREFIX + nodeId,
-            fetchState(standby.getClient(), nodeId, trimOffset));
-      }
+    for (StorageNode node : nodes) {
+      repliesById.put(node.prefix() + node.id(), fetchState(node.client(), node.id(), trimOffset));
     }
     Map<String, TrimState> statesById = new TreeMap<>();
     repliesById.forEach((nodeId, reply) -> statesById.put(nodeId, reply.join()));

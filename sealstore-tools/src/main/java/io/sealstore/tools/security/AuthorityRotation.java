@@ -2,6 +2,7 @@ package io.sealstore.tools.security;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.NodeAddress;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.PeerCluster;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each step of the replacement of an authority only if the nodes, also those of the other
@@ -136,12 +138,15 @@ public final class AuthorityRotation {
     List<NodeAddress> nodes = listNodesOfPair();
     Map<String, NodeTrust> trustsById = fetchTrusts(nodes);
     List<String> silentIds = listSilentIds(nodes, trustsById);
-    if (isRetirement
-        && nodes.stream().map(NodeAddress::id).anyMatch(AuthorityRotation::isOfPeer)
-        && trustsById.keySet().stream().noneMatch(AuthorityRotation::isOfPeer)) {
+    if (isRetirement && isClusterSilent(PEER_PREFIX, nodes, trustsById)) {
       throw new IOException(
           "no node of the other cluster of the pair answers, and this step could cut it off;"
               + " start it, or run 'sealstore standby stop'");
+    }
+    if (isRetirement && isClusterSilent(PeerCluster.PREVIOUS_NODE_ID_PREFIX, nodes, trustsById)) {
+      throw new IOException(
+          "no node of the previous standby answers, and this step could cut it off;"
+              + " start it, or finish its replacement with 'sealstore standby start'");
     }
     if (isRetirement && !silentIds.isEmpty() && !trustsById.isEmpty()) {
       throw new IOException(
@@ -173,20 +178,30 @@ public final class AuthorityRotation {
         .toList();
   }
 
-  private static boolean isOfPeer(String nodeId) {
-    return nodeId.startsWith(PEER_PREFIX);
+  private static boolean isClusterSilent(
+      String prefix, List<NodeAddress> nodes, Map<String, NodeTrust> trustsById) {
+    return nodes.stream().anyMatch(node -> node.id().startsWith(prefix))
+        && trustsById.keySet().stream().noneMatch(nodeId -> nodeId.startsWith(prefix));
+  }
+
+  private static List<NodeAddress> listPeerNodes(@Nullable PeerCluster peer, String prefix) {
+    return peer == null
+        ? List.of()
+        : peer.fetchNodes().orElseGet(peer::listKnownNodes).stream()
+            .map(node ->
+                new NodeAddress(prefix + node.id(), node.host(), node.port(), node.isElastic()))
+            .toList();
   }
 
   private List<NodeAddress> listNodesOfPair() {
     List<NodeAddress> nodes = new ArrayList<>(config.listAddresses());
     try (var admin =
-            new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString()));
-        PeerCluster peer = admin.connectPeer(admin.fetchLayout())) {
-      if (peer != null) {
-        for (NodeAddress node : peer.fetchNodes().orElseGet(peer::listKnownNodes)) {
-          nodes.add(
-              new NodeAddress(PEER_PREFIX + node.id(), node.host(), node.port(), node.isElastic()));
-        }
+        new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString()))) {
+      Layout layout = admin.fetchLayout();
+      try (PeerCluster peer = admin.connectPeer(layout);
+          PeerCluster previousStandby = admin.connectPreviousStandby(layout)) {
+        nodes.addAll(listPeerNodes(peer, PEER_PREFIX));
+        nodes.addAll(listPeerNodes(previousStandby, PeerCluster.PREVIOUS_NODE_ID_PREFIX));
       }
     } catch (IOException
         | UncheckedIOException

@@ -188,7 +188,7 @@ public final class SettingsAdmin implements AutoCloseable {
     status
         .map(found -> found.layout().getReplication().succession())
         .filter(Succession::hasPreviousStandby)
-        .ifPresent(_ -> names.add(PeerCluster.PREVIOUS_NODES));
+        .ifPresent(_ -> names.add(PeerCluster.PREVIOUS_NODE_ID_PREFIX + "*"));
     try (PeerCluster peer = status.map(this::connectPeer).orElse(null)) {
       if (peer != null) {
         peer.fetchNodes()
