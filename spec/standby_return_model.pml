@@ -38,11 +38,15 @@ hidden byte loopIndex;
 #define isPromoted hasQuorum(acceptedMask)
 #define areAllStopped (nodes[0].isStopped && nodes[1].isStopped)
 
-/* A stopped process's clock keeps running. */
+/* SuspensionAwareClock: the monotonic clock or the wall clock of a stopped process keeps running. */
 inline pass_tick() {
   true ->
   for (loopIndex : 0 .. NODE_COUNT - 1) {
+#ifdef MUTANT_RULE_19_SUSPENSION_STOPS_LEASE_CLOCK
+    nodes[loopIndex].age = (isValid(loopIndex) && !nodes[loopIndex].isStopped -> nodes[loopIndex].age + 1 : nodes[loopIndex].age);
+#else
     nodes[loopIndex].age = (isValid(loopIndex) -> nodes[loopIndex].age + 1 : LEASE_TICKS);
+#endif
     nodes[loopIndex].queryAge = (nodes[loopIndex].queryAge < LEASE_TICKS -> nodes[loopIndex].queryAge + 1 : LEASE_TICKS)
   }
   stoppedTicks = (areAllStopped && stoppedTicks < LEASE_TICKS -> stoppedTicks + 1 : stoppedTicks)

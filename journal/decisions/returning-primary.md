@@ -26,7 +26,7 @@ It must not serve again. Yet epoch changes, rolling restarts and a dead standby 
 | No lease after a forced failover, until `standby start` | The peer is then the lost primary. A marker in `peerTimeline`, which a primary does not use, says so without a new format. A failover in an incomplete switchover sets none, because [that peer can still be promoted](../bugs/standby/standby-forced-primary-returns-without-lease.md). |
 | `standby stop` is the operator's confirmation | It needs no new command, and is durable. |
 
-The model has 2.1M states, and 9 mutants that each admit a request after the failover.
+The model has 2.1M states, and mutants that each admit a request after the failover.
 
 ## Cost
 
@@ -47,4 +47,4 @@ A standby that refuses the promotion in the second run also refuses it when the 
 
 Only a third site can break the tie. That is [one cluster across three sites](../../docs/configuration.md#sites), which has no such failover.
 
-A pause counts only if the monotonic clock runs through it, as it does for a stopped or frozen process. A machine whose clocks stop with it has the same view as one that is cut off.
+A pause counts if the monotonic clock [or the wall clock](../bugs/standby/suspended-primary-commits.md) runs through it. A machine whose clocks all stop with it has the same view as one that is cut off.

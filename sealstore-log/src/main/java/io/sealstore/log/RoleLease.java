@@ -5,6 +5,7 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.LayoutMessage.RoleConfirmation;
 import io.sealstore.protocol.message.LayoutMessage.RoleQuery;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.SuspensionAwareClock;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,6 +25,7 @@ public final class RoleLease {
 
   private final Environment environment;
   private final LayoutTracker layouts;
+  private final SuspensionAwareClock clock;
 
   private long standbyLogId = LogIds.NONE;
   private Confirmation current = Confirmation.NONE;
@@ -32,7 +34,14 @@ public final class RoleLease {
   public RoleLease(NodeContext context) {
     this.environment = context.environment();
     this.layouts = context.layouts();
+    this.clock =
+        new SuspensionAwareClock(environment::getNanoTime, environment::getWallClockMillis);
     layouts.addListener(this::handleLayout);
+  }
+
+  /** Returns the time for queries and proposals, which includes suspensions of the machine. */
+  public long getNanoTime() {
+    return clock.getNanoTime();
   }
 
   /** Returns whether the newest layout is that of a primary with a standby. */
@@ -42,7 +51,7 @@ public final class RoleLease {
 
   /** Returns whether this node may act as the primary's, as far as leases are concerned. */
   public boolean isValid() {
-    return !isRequired() || isValidAt(environment.getNanoTime());
+    return !isRequired() || isValidAt(getNanoTime());
   }
 
   /** Returns whether this node has never held a lease for the standby of the newest layout. */
@@ -52,14 +61,14 @@ public final class RoleLease {
 
   /** Extends a valid lease. Only a layout server may do that. */
   public void renewLease() {
-    long nowNanos = environment.getNanoTime();
+    long nowNanos = getNanoTime();
     if (isRequired() && isValidAt(nowNanos)) {
       current = new Confirmation(standbyLogId, nowNanos);
     }
   }
 
   public RoleQuery createQuery() {
-    return new RoleQuery(environment.getSelf(), standbyLogId, environment.getNanoTime());
+    return new RoleQuery(environment.getSelf(), standbyLogId, getNanoTime());
   }
 
   /** Asks the layout servers for a {@link RoleConfirmation}. */

@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,13 +66,19 @@ class ReturningPrimaryScenarioTest {
     assertRefusal(first);
   }
 
-  @Test
-  void commitsNothingAfterPauseDespiteDelayedConfirmations() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsNothingAfterPauseDespiteDelayedConfirmations(boolean stopsMonotonicClocks) {
     AsyncSealstoreClient client = connectClient(first);
     first.waitForResult(putSeat(client));
     MessageRule confirmations = first.holdMessages(RoleConfirmation.class);
     first.runFor(Duration.ofSeconds(1));
-    first.getNodes().forEach(SimulatedNode::pause);
+    first
+        .getNodes()
+        .forEach(
+            stopsMonotonicClocks
+                ? node -> requireNonNull(node.getHost().findProcess()).suspend()
+                : SimulatedNode::pause);
     var _ = pair.cutLink();
     pair.failOver(second);
 
@@ -166,6 +173,28 @@ class ReturningPrimaryScenarioTest {
       first.waitUntilServing();
     }
     first.runFor(TWO_LEASES);
+
+    first.waitForResult(putSeat(connectClient(first)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void keepsServingThroughSequentialClockJumpsWithoutStandby(int errorHours) {
+    second.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : first.getNodes()) {
+      for (Duration error : List.of(Duration.ofHours(errorHours), Duration.ZERO)) {
+        node.getHost().setWallClockError(error);
+        first.runFor(Duration.ofSeconds(1));
+      }
+    }
+    first.runFor(TWO_LEASES);
+
+    first.waitForResult(putSeat(connectClient(first)));
+  }
+
+  @Test
+  void servesAfterJumpOfAllClocksOnceStandbyAnswers() {
+    first.getNodes().forEach(node -> node.getHost().setWallClockError(TWO_LEASES));
 
     first.waitForResult(putSeat(connectClient(first)));
   }

@@ -47,7 +47,7 @@ final class RoleConfirmer {
     this.store = store;
     this.lease = cluster.getRoleLease();
     this.timer = new OnDemandTimer(environment, this::refreshLease);
-    this.lastTermQueryNanos = environment.getNanoTime();
+    this.lastTermQueryNanos = lease.getNanoTime();
     context.layouts().addListener(_ -> refreshLease());
     environment.addMessageHandler(RoleQuery.class, this::handleRoleQuery);
     environment.addMessageHandler(
@@ -69,7 +69,7 @@ final class RoleConfirmer {
       lease.sendQuery();
     }
     // A new primary that has got another standby no longer announces its term to this cluster.
-    long nowNanos = environment.getNanoTime();
+    long nowNanos = lease.getNanoTime();
     if (isMember()
         && (!lease.isValid() || nowNanos - lastTermQueryNanos >= Timing.REFRESH_INTERVAL_NANOS)) {
       lastTermQueryNanos = nowNanos;
@@ -159,7 +159,7 @@ final class RoleConfirmer {
       return;
     }
     reportsBySource.put(new ReportSource(report.query().standbyLogId(), report.serverId()), report);
-    long sentNanos = environment.getNanoTime();
+    long sentNanos = lease.getNanoTime();
     for (RemoteCluster standby : replication.listStandbys()) {
       Optional<Long> quorumNanos = findQuorumNanos(standby);
       if (quorumNanos.isEmpty()) {

@@ -1,6 +1,7 @@
 package io.sealstore.tools.standby;
 
 import io.sealstore.protocol.log.ReplicationChange;
+import io.sealstore.protocol.runtime.SuspensionAwareClock;
 import io.sealstore.tools.admin.IncompleteCommandException;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.transaction.standby.RoleChanges;
@@ -27,7 +28,9 @@ final class RoleCommand {
   private final PairedCluster primary;
   private final Planner planner;
   private final Duration timeout;
-  private final long startNanos = System.nanoTime();
+  private final SuspensionAwareClock clock =
+      new SuspensionAwareClock(System::nanoTime, System::currentTimeMillis);
+  private final long startNanos = clock.getNanoTime();
 
   private Step lastStep = new RoleChanges.Wait("no step was planned");
 
@@ -52,9 +55,9 @@ final class RoleCommand {
   }
 
   private Step planStep() throws IOException, InterruptedException {
-    long planNanos = System.nanoTime();
+    long planNanos = clock.getNanoTime();
     lastStep = planner.planStep();
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getNanoTime();
     // This process may have been suspended.
     boolean isOutdated =
         nowNanos - planNanos > ReplicationChange.LIFETIME_NANOS

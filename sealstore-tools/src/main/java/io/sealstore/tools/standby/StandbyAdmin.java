@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.RemoteCluster;
 import io.sealstore.protocol.log.Replication;
 import io.sealstore.protocol.log.ReplicationChange;
 import io.sealstore.protocol.log.SharedHistory.LostRange;
+import io.sealstore.protocol.runtime.SuspensionAwareClock;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.IncompleteCommandException;
 import io.sealstore.tools.backup.StartOffsets;
@@ -97,14 +98,15 @@ public final class StandbyAdmin implements AutoCloseable {
 
   /** Ends the pairing of the primary that this object was created for. */
   public void stopStandby() throws IOException, InterruptedException {
-    var statement = new StopStatement(System.nanoTime());
+    var clock = new SuspensionAwareClock(System::nanoTime, System::currentTimeMillis);
+    var statement = new StopStatement(clock.getNanoTime());
     ClusterStatus first = standby.fetchStatus();
     Replication role = first.layout().getReplication();
     RoleCommand.Planner planner =
         () -> {
-          long requestNanos = System.nanoTime();
+          long requestNanos = clock.getNanoTime();
           ClusterStatus status = standby.fetchStatus();
-          return statement.planStop(status, requestNanos, System.nanoTime());
+          return statement.planStop(status, requestNanos, clock.getNanoTime());
         };
     // A repeat finds no standby after the primary's change, so only an outage puts that first.
     boolean isReleaseFirst = first.isAvailable() && role.hasStandby();

@@ -118,8 +118,8 @@ final class Reconfiguration {
             proposer,
             sealRound,
             environment.createRequestId());
-    prepareNanos = environment.getNanoTime();
-    phaseStartNanos = prepareNanos;
+    prepareNanos = cluster.getRoleLease().getNanoTime();
+    phaseStartNanos = environment.getNanoTime();
     enterPhase(Phase.PREPARING);
   }
 
