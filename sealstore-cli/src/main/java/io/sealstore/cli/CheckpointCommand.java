@@ -31,7 +31,8 @@ final class CheckpointCommand implements Callable<Integer> {
 
   @Option(
       names = "--erase",
-      description = "Also wait for named feeds, and exit with 3 if they or any node keep the log.")
+      description =
+          "Also delete recycled log files, wait for named feeds, and exit with 3 if any node keeps the log.")
   boolean shouldErase;
 
   @Override

@@ -139,8 +139,7 @@ class CheckpointFilesTest {
 
     JsonNode report = cluster.runSubcommand("checkpoint", "--erase", "--json").parseJson();
 
-    assertThat(findFiles(marker))
-        .allMatch(file -> file.getFileName().toString().matches(".*\\.(log|free)"));
+    assertThat(findFiles(marker)).isEmpty();
     assertThat(report.get("untrimmedNodes")).isEmpty();
     assertContentsAfterRestart();
   }
@@ -161,6 +160,29 @@ class CheckpointFilesTest {
     cluster.runSubcommand("checkpoint").assertSuccess();
 
     assertThat(findFiles(marker)).allMatch(file -> file.toString().endsWith(".free"));
+  }
+
+  @Test
+  void erasesRecycledLogFiles() throws Exception {
+    cluster = ProcessCluster.startCluster(directory.resolve("source"), /* tolerance= */ 0);
+    var random = new Random(3);
+    byte[] marker = new byte[16];
+    random.nextBytes(marker);
+    byte[] value = new byte[500_000];
+    Key key = Key.of("customer", "erased");
+    try (var client = cluster.connectClient()) {
+      // Only files of 32 MiB or more are recycled.
+      for (int count = 0; count < 400; count++) {
+        random.nextBytes(value);
+        System.arraycopy(marker, 0, value, 0, marker.length);
+        client.commitConditionally(Map.of(), writes -> writes.put(key, value));
+      }
+      client.commitConditionally(Map.of(), writes -> writes.delete(key));
+    }
+
+    cluster.runSubcommand("checkpoint", "--erase").assertSuccess();
+
+    assertThat(findFiles(marker)).isEmpty();
   }
 
   @Test
@@ -203,7 +225,7 @@ class CheckpointFilesTest {
       assertThat(report.get("holdingFeeds")).isEmpty();
       assertThat(report.get("untrimmedNodes")).isEmpty();
     }
-    assertThat(findFiles(marker)).allMatch(file -> file.toString().endsWith(".free"));
+    assertThat(findFiles(marker)).isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.FileMessage.ErasureReply;
 import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.protocol.message.FileMessage.Inventory;
 import io.sealstore.protocol.message.LogMessage.Anchor;
@@ -83,6 +84,8 @@ public final class AdminClient implements AutoCloseable {
         FileData.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addMessageHandler(
         Inventory.class, (unused, reply) -> completeCall(reply.requestId(), reply));
+    environment.addMessageHandler(
+        ErasureReply.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addMessageHandler(
         SettingsReply.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addDisconnectHandler(this::handleDisconnect);

@@ -8,6 +8,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Witness;
+import io.sealstore.protocol.message.FileMessage.ErasureRequest;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.message.LogMessage.Release;
@@ -80,6 +81,9 @@ final class TrimHandler {
                     reply.deletionOffset(),
                     reply.witness())));
     environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);
+    environment.addMessageHandler(
+        ErasureRequest.class,
+        (sender, request) -> sender.send(log.getEraser().handleRequest(request)));
     environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::pollAnotherNode);
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.codec.Since;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.StoredFile;
 import java.util.List;
@@ -8,6 +9,9 @@ import java.util.List;
 public sealed interface FileMessage extends Message {
   /** The most bytes that one read may request. */
   int MAX_READ_BYTES = 1 << 20;
+
+  /** The first cluster version with {@link ErasureRequest}. */
+  int ERASURE_VERSION = 6;
 
   static boolean isValidRange(StoredFile file, long position, int sizeBytes) {
     return position >= 0
@@ -63,5 +67,24 @@ public sealed interface FileMessage extends Message {
       boolean isVerified,
       List<StoredFile> files,
       List<StoredFile> obsoleteFiles)
+      implements FileMessage {}
+
+  /**
+   * Asks a storage node that has trimmed its log below {@code trimOffset} to finish its present log
+   * files and never to recycle them. Any of them may hold trimmed entries, also behind its records.
+   * The sender repeats this until the {@link ErasureReply} shows the state that it needs.
+   */
+  @WireId(117)
+  @Since(ERASURE_VERSION)
+  record ErasureRequest(long requestId, long trimOffset) implements FileMessage {}
+
+  /**
+   * The state of the log files from before the first such request.
+   *
+   * @param areFilesFinished whether none takes new records, so that the next trim deletes them
+   */
+  @WireId(118)
+  @Since(ERASURE_VERSION)
+  record ErasureReply(long requestId, boolean areFilesFinished, boolean areFilesDeleted)
       implements FileMessage {}
 }

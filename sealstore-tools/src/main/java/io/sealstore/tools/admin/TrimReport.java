@@ -2,6 +2,9 @@ package io.sealstore.tools.admin;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.FileMessage;
+import io.sealstore.protocol.message.FileMessage.ErasureReply;
+import io.sealstore.protocol.message.FileMessage.ErasureRequest;
 import io.sealstore.protocol.message.FileMessage.Inventory;
 import io.sealstore.protocol.message.FileMessage.InventoryRequest;
 import io.sealstore.protocol.message.LogMessage.Anchor;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +40,17 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
     UNREACHABLE
   }
 
+  /**
+   * What a node must also have done with its log files from the time of an earlier trim.
+   *
+   * @param needsDeletion whether it must have deleted them, and not only finished them
+   */
+  record Erasure(long trimOffset, boolean needsDeletion) {}
+
   private record StorageNode(AdminClient client, String prefix, String id) {}
 
   /** Waits briefly for replicas, and for other nodes that answer, to reach {@code trimOffset}. */
-  public static TrimReport fetchReport(ClusterAdmin admin, long trimOffset)
+  static TrimReport fetchReport(ClusterAdmin admin, long trimOffset, @Nullable Erasure erasure)
       throws IOException, InterruptedException {
     Layout layout = admin.fetchLayout();
     try (PeerCluster standby = admin.connectPeer(layout);
@@ -50,7 +61,9 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
       }
       nodes.addAll(listStorageNodes(standby, PeerCluster.NODE_ID_PREFIX));
       nodes.addAll(listStorageNodes(previousStandby, PeerCluster.PREVIOUS_NODE_ID_PREFIX));
-      return waitForTrim(admin, nodes, trimOffset);
+      Erasure supportedErasure =
+          layout.clusterVersion() >= FileMessage.ERASURE_VERSION ? erasure : null;
+      return waitForTrim(admin, nodes, node -> fetchState(node, trimOffset, supportedErasure));
     }
   }
 
@@ -63,10 +76,13 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
   }
 
   private static TrimReport waitForTrim(
-      ClusterAdmin admin, List<StorageNode> nodes, long trimOffset) throws InterruptedException {
+      ClusterAdmin admin,
+      List<StorageNode> nodes,
+      Function<StorageNode, CompletableFuture<TrimState>> stateSource)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + COPY_TIMEOUT.toNanos();
     while (true) {
-      Map<String, TrimState> statesById = fetchUntrimmedStates(nodes, trimOffset);
+      Map<String, TrimState> statesById = fetchUntrimmedStates(nodes, stateSource);
       List<String> nodeIds = List.copyOf(statesById.keySet());
       boolean hasReplica = !nodeIds.isEmpty() && mayContainReplica(admin, nodeIds);
       boolean isPending = hasReplica || statesById.containsValue(TrimState.PENDING);
@@ -89,10 +105,10 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
   }
 
   private static Map<String, TrimState> fetchUntrimmedStates(
-      List<StorageNode> nodes, long trimOffset) {
+      List<StorageNode> nodes, Function<StorageNode, CompletableFuture<TrimState>> stateSource) {
     Map<String, CompletableFuture<TrimState>> repliesById = new TreeMap<>();
     for (StorageNode node : nodes) {
-      repliesById.put(node.prefix() + node.id(), fetchState(node.client(), node.id(), trimOffset));
+      repliesById.put(node.prefix() + node.id(), stateSource.apply(node));
     }
     Map<String, TrimState> statesById = new TreeMap<>();
     repliesById.forEach((nodeId, reply) -> statesById.put(nodeId, reply.join()));
@@ -101,15 +117,32 @@ public record TrimReport(List<String> untrimmedNodeIds, boolean hasUntrimmedRepl
   }
 
   private static CompletableFuture<TrimState> fetchState(
-      AdminClient client, String nodeId, long trimOffset) {
+      StorageNode node, long trimOffset, @Nullable Erasure erasure) {
+    AdminClient client = node.client();
+    String nodeId = node.id();
     return client
         .sendRequest(nodeId, AnchorRequest::new, Anchor.class, REQUEST_TIMEOUT)
         .thenCompose(anchor ->
             client
                 .sendRequest(nodeId, InventoryRequest::new, Inventory.class, REQUEST_TIMEOUT)
                 .thenApply(inventory -> hasDeletedFiles(anchor, inventory, trimOffset)))
+        .thenCompose(isTrimmed ->
+            isTrimmed && erasure != null
+                ? requestErasure(node, erasure)
+                : CompletableFuture.completedFuture(isTrimmed))
         .thenApply(isTrimmed -> isTrimmed ? TrimState.TRIMMED : TrimState.PENDING)
         .exceptionally(_ -> TrimState.UNREACHABLE);
+  }
+
+  private static CompletableFuture<Boolean> requestErasure(StorageNode node, Erasure erasure) {
+    return node.client()
+        .sendRequest(
+            node.id(),
+            id -> new ErasureRequest(id, erasure.trimOffset()),
+            ErasureReply.class,
+            REQUEST_TIMEOUT)
+        .thenApply(
+            reply -> erasure.needsDeletion() ? reply.areFilesDeleted() : reply.areFilesFinished());
   }
 
   private static boolean mayContainReplica(ClusterAdmin admin, List<String> nodeIds) {

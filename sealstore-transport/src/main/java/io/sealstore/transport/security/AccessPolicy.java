@@ -67,6 +67,7 @@ public final class AccessPolicy {
           entry(AdminMessage.TrimLease.class, ADMIN),
           entry(FileMessage.ReadFile.class, ADMIN),
           entry(FileMessage.InventoryRequest.class, ADMIN),
+          entry(FileMessage.ErasureRequest.class, ADMIN),
           entry(LogMessage.AnchorRequest.class, ADMIN),
           entry(LogMessage.ReadEntries.class, ADMIN),
           entry(LogMessage.SubscribeEntries.class, ADMIN),

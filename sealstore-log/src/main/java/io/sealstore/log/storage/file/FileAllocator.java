@@ -94,6 +94,11 @@ final class FileAllocator {
     return file;
   }
 
+  /** Returns a number above those of all files so far, including one that is being created. */
+  long getNextFileNumber() {
+    return nextFileNumber;
+  }
+
   /** Prepares the file after {@code file}, which was taken last. */
   void prepareSuccessor(EmptyFile file) {
     prepareFile(Math.min(2 * file.capacityBytes(), space.getMaxFileBytes()), () -> {});

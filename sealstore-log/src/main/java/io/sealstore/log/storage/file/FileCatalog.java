@@ -43,6 +43,7 @@ final class FileCatalog {
   private int recentFileCount;
   private int transferCount;
   private long maxFileBytes;
+  private long firstReusableNumber;
 
   FileCatalog(NodeContext context, Disk disk, StateStore state, FilePool pool) {
     this.context = context;
@@ -80,6 +81,26 @@ final class FileCatalog {
   /** Files below half of {@code sizeBytes} are deleted instead of reused. */
   void setMaxFileBytes(long sizeBytes) {
     maxFileBytes = sizeBytes;
+  }
+
+  /** Deletes the pool's trimmed files, and each file below {@code fileNumber} after its trim. */
+  void stopRecyclingBelow(long fileNumber) {
+    firstReusableNumber = fileNumber;
+    transferCount++;
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        directory -> {
+          pool.deleteTrimmedFiles(directory);
+          return fileNumber;
+        },
+        _ -> transferCount--);
+  }
+
+  /** Returns whether a file below {@code fileNumber} is listed, or any awaits its deletion. */
+  boolean mayHaveFileBelow(long fileNumber) {
+    return trimmedBytes > 0
+        || state.getLatestState().files().listAllFiles().stream()
+            .anyMatch(file -> file.number() < fileNumber);
   }
 
   /** Returns whether a queued task may move a file to or from the pool. */
@@ -163,7 +184,10 @@ final class FileCatalog {
 
   private void moveToPool(FileSummary file) {
 
-    boolean isReusable = isFillingFiles() && file.endPosition() >= maxFileBytes / 2;
+    boolean isReusable =
+        isFillingFiles()
+            && file.endPosition() >= maxFileBytes / 2
+            && file.file().number() >= firstReusableNumber;
 
     transferCount++;
 

@@ -179,6 +179,11 @@ final class FilePool {
     quotaEndStep = stepCount + QUOTA_STEP_COUNT;
   }
 
+  void deleteTrimmedFiles(Directory directory) throws IOException {
+    listFiles(directory);
+    deleteFiles(directory, new Target(0, 0, Long.MAX_VALUE, 0, /* keepsTrimmedFiles= */ false));
+  }
+
   private void deleteFiles(Directory directory, Target target) throws IOException {
     long ownedBytes = target.logBytes() + getPoolBytes();
     // Blank files come first.

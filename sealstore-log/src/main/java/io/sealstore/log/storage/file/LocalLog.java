@@ -32,6 +32,7 @@ public final class LocalLog {
   private final SpaceMonitor space;
   private final LocalFiles files;
   private final LogWriter writer;
+  private final LogEraser eraser;
   private final ProgressStore progress;
   private final ReadRetry readRetry;
   private final DamageHandler damageHandler;
@@ -56,6 +57,7 @@ public final class LocalLog {
     this.catalog = catalog;
     this.space = space;
     this.writer = writer;
+    this.eraser = new LogEraser(index, catalog, space, writer);
     this.damageHandler = new DamageHandler(context, disk, index, readRetry);
     Metrics metrics = context.environment().getMetrics();
     this.files = new LocalFiles(metrics, disk, settings, fileSpace, space, loaded.storedFiles());
@@ -149,6 +151,10 @@ public final class LocalLog {
 
   public LocalFiles getFiles() {
     return files;
+  }
+
+  public LogEraser getEraser() {
+    return eraser;
   }
 
   public StorageState getDurableState() {

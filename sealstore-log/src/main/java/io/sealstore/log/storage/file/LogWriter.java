@@ -116,9 +116,28 @@ final class LogWriter {
    * ready.
    */
   boolean tryFinishFile() {
-    if (getCurrentFileBytes() == LogFile.HEADER_BYTES) {
-      return true;
+    return getCurrentFileBytes() == LogFile.HEADER_BYTES || trySwitchFile();
+  }
+
+  long getNextFileNumber() {
+    return allocator.getNextFileNumber();
+  }
+
+  /** Returns whether no file below {@code fileNumber} takes records any more. */
+  boolean hasFinishedFilesBelow(long fileNumber) {
+    return fileIndex.getSummary().file().number() >= fileNumber;
+  }
+
+  /** Finishes the oldest open file, even an empty one, unless it must wait for a disk task. */
+  void finishOldestFile() {
+    if (currentFile.file().equals(fileIndex.getSummary().file())) {
+      var _ = trySwitchFile();
+    } else if (submittedCount == durableCount) {
+      finishPreviousFile();
     }
+  }
+
+  private boolean trySwitchFile() {
     EmptyFile nextFile = allocator.takeFile();
     if (nextFile == null) {
       return false;
