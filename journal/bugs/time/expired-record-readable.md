@@ -70,10 +70,10 @@ So the first page returns the call's time, the client sends it with the later pa
 **Cost.** In those states, a read or scan that meets an overdue record fails, where it used to answer. That includes `STALE` reads of single holds at a standby whose primary is down, until its promotion.
 `ReaderProgress` and `TableScanReply` have one more varint. Below cluster version 6, or with an older Java client, only the first page of a scan is checked, and no read waits for a pin.
 
-**Undone for a standby's table scans.** With the check, `export` of a table with holds failed while the primary was down, which is worse than rows that show their past expiry times.
-Omitting them would print a state that no position had. `returnsNoOverdueRecordInScanAtLaggingStandby` is expected to fail.
+**A wrong guess.** The check was undone for a standby's table scans, so that `export` would work while the primary is down. But [`export` never runs at a standby](../../measurements/attacks-on-last-expiry-and-standby-fixes.md),
+so the check is back, and `refusesOnlyScanOfTableWithOverdueRecord` covers a standby again. Omitting the rows instead would return a state that no position had.
 
-**Not covered.** A read with a bare `atPosition` returns the state at that position, with whatever a pin or full disks kept there. It carries no time of a call. Waiting in the first read instead would delay every HTTP read behind any slow holder.
+**Not covered.** A read with a bare `atPosition` returns the state at that position, with whatever a pin or full disks kept there. It carries no time of a call. Waiting in the first read instead would delay every HTTP read behind any slow holder. `returnsNoOverdueRecordAtPosition` is expected to fail.
 
 **Tests.** `StoppedLogTimeScenarioTest`, and `returnsNoPinnedHoldAfterItsExpiryTime` and the two tests after it in `GatewayExpiryScenarioTest`. `PunctualityOracle` no longer exempts pins and full disks.
 It then found that a scan trusted the due time of a pinned record that was written after its expiry (`returnsNoPinnedHoldThatWasOverdueAtItsWriteInTableScan`).

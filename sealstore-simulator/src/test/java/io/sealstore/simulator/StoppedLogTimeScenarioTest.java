@@ -83,7 +83,7 @@ class StoppedLogTimeScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FULL_DISKS", "CUT_OFF_GATEWAYS"})
+  @EnumSource
   void refusesOnlyScanOfTableWithOverdueRecord(Fault fault) {
     var _ = stopLogTime(fault);
 
@@ -92,7 +92,7 @@ class StoppedLogTimeScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FULL_DISKS", "CUT_OFF_GATEWAYS"})
+  @EnumSource
   void refusesLaterPageWithOverdueRecord(Fault fault) {
     var _ = stopLogTime(fault);
 
@@ -103,19 +103,17 @@ class StoppedLogTimeScenarioTest {
   }
 
   @Test
-  void finishesScanAtStandbyWithoutPrimary() {
-    var _ = stopLogTime(Fault.LAGGING_STANDBY);
-
-    assertThat(scanTable("hold")).allMatch(record -> record.expiryTime().isPresent());
-    assertThat(scanTable("seat")).map(VersionedRecord::key).containsExactly(SEAT);
-  }
-
-  @Test
   @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
-  void returnsNoOverdueRecordInScanAtLaggingStandby() {
-    var _ = stopLogTime(Fault.LAGGING_STANDBY);
+  void returnsNoOverdueRecordAtPosition() {
+    var _ = stopLogTime(Fault.FULL_DISKS);
+    Snapshot current =
+        runInClient(reader -> reader.runReadOnly(options, null, view -> view.get(SEAT))).snapshot();
+    Snapshot snapshot = Snapshot.ofHistory(current.logId(), current.position());
 
-    assertThat(scanTable("hold")).isEmpty();
+    assertThat(
+            runInClient(reader -> reader.runReadOnly(options, snapshot, view -> view.get(HOLD)))
+                .value())
+        .isEmpty();
   }
 
   @Test

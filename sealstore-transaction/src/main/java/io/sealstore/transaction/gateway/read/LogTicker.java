@@ -119,10 +119,6 @@ public final class LogTicker {
     return refusal.equals(DISK_FULL) || refusal.equals(STANDBY_LAG);
   }
 
-  boolean isStandby() {
-    return !context.isPrimary();
-  }
-
   /** Returns the refusal of a read whose overdue record cannot be expired now. */
   Refusal getOverdueRefusal() {
     if (canAppend()) {

@@ -13,8 +13,7 @@ import java.util.function.Consumer;
 /**
  * Reads one page of a table scan. Later pages must use the first one's snapshot, so that awaits the
  * expiry of every overdue record (rule 13). If log time cannot advance, each page is checked
- * instead, and only the scan of a table with such a record fails. A standby checks no page, because
- * its export must work while the primary is down.
+ * instead, and only the scan of a table with such a record fails.
  */
 final class TableRead {
   private static final long NO_CHECK = 0;
@@ -93,7 +92,7 @@ final class TableRead {
             context.readers().getShard(scan.getNextBucket()),
             id,
             new ShardTableScan(sessionId, request),
-            passedMillis == NO_CHECK || context.ticker().isStandby()
+            passedMillis == NO_CHECK
                 ? onReply
                 : reply -> onReply.accept(checkPage(reply, passedMillis)));
   }
