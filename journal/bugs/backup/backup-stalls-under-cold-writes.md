@@ -11,4 +11,4 @@ Such a manifest has version 6. Below that cluster version the backup still waits
 
 **Cost.** The replay of such a log file is checked by the checksums of its entries, the digests of the checkpoint's files and the digest of the verdicts, but not against the readers' records. Each manifest takes one more status request.
 
-**Tests.** `BackupDigestTest` backs up and restores while one shard has no reader. `ColdWriteScenarioTest.hasDigestsForBackupUnderColdWrites`, which expected the record digest, now expects that of the verdicts within the same second.
+**Tests.** `BackupDigestTest` backs up and restores while one shard has no reader. `ColdWriteScenarioTest.hasDigestsForBackupUnderColdWrites`, which expected the record digest, now checks what the manual promises: in each of 10 seconds, all reads for a manifest finish at their first attempt and at every reader, and at least once without a record digest.

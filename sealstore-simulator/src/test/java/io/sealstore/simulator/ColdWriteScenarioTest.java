@@ -21,6 +21,7 @@ import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TableSize;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,15 +180,32 @@ class ColdWriteScenarioTest {
 
   @Test
   void hasDigestsForBackupUnderResidentWrites() {
-    assertThat(measureMaxDigestDelay(RESIDENT_PARTITION_COUNT, BucketRange.ALL))
-        .isLessThan(Duration.ofSeconds(1));
+    assertThat(measureMaxDigestDelay(RESIDENT_PARTITION_COUNT)).isLessThan(Duration.ofSeconds(1));
   }
 
-  /** A manifest needs only the verdicts' digest. {@code BackupDigestTest} runs the tool. */
+  /**
+   * In every second, all reads for a manifest finish at the first attempt, at each reader. The
+   * oracle checks each digest. {@code BackupDigestTest} restores from one without a record digest.
+   */
   @Test
   void hasDigestsForBackupUnderColdWrites() {
-    assertThat(measureMaxDigestDelay(PARTITION_COUNT, BucketRange.NONE))
-        .isLessThan(Duration.ofSeconds(1));
+    startWrites(PARTITION_COUNT);
+    List<BucketRange> digestBuckets = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      long endNanos = cluster.getSimulation().getNanoTime() + Duration.ofSeconds(1).toNanos();
+      readRestoreFence();
+      long offset = cluster.waitForResult(client.fetchLatestPosition(OPTIONS)).getOffset();
+      List<StateDigests> digests =
+          readers.stream().map(node -> fetchDigests(node, offset)).toList();
+      readRestoreFence();
+      long remainingNanos = endNanos - cluster.getSimulation().getNanoTime();
+
+      assertThat(remainingNanos).isPositive();
+      assertThat(digests).allMatch(each -> each.offset() == offset);
+      digests.forEach(each -> digestBuckets.add(each.buckets()));
+      cluster.runFor(Duration.ofNanos(remainingNanos));
+    }
+    assertThat(digestBuckets).as("the writes were deferred").contains(BucketRange.NONE);
   }
 
   @Test
@@ -278,10 +296,7 @@ class ColdWriteScenarioTest {
 
   /** The counted puts overwrite one record, which stays resident. */
   private long countRefusedPuts(int partitionCount) {
-    cluster
-        .getNodes(Role.STORAGE)
-        .forEach(node -> node.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ofMillis(20)));
-    commitRepeatedly(partitionCount);
+    startWrites(partitionCount);
     AsyncSealstoreClient other = cluster.connectClient().getApi();
     Key key = createKey(PARTITION_COUNT, "small");
     List<CompletableFuture<?>> results = new ArrayList<>();
@@ -293,30 +308,39 @@ class ColdWriteScenarioTest {
     return results.stream().filter(CompletableFuture::isCompletedExceptionally).count();
   }
 
-  private Duration measureMaxDigestDelay(int partitionCount, BucketRange buckets) {
+  private void readRestoreFence() {
+    cluster.waitForResult(
+        client.runReadOnly(OPTIONS, view -> view.getCounter(RestoreFence.COUNTER_NAME)));
+  }
+
+  private void startWrites(int partitionCount) {
     cluster
         .getNodes(Role.STORAGE)
         .forEach(node -> node.delayDiskQueue(Disk.Queue.FILE_READ, Duration.ofMillis(20)));
     commitRepeatedly(partitionCount);
+  }
+
+  private Duration measureMaxDigestDelay(int partitionCount) {
+    startWrites(partitionCount);
     long maxDelayNanos = 0;
     for (int count = 0; count < 3; count++) {
       cluster.runFor(Duration.ofSeconds(2));
       long offset = cluster.getLogOracle().getEndOffset() - 1;
       long startNanos = cluster.getSimulation().getNanoTime();
-      var _ = cluster.tryPollUntil(() -> hasDigests(offset, buckets), Duration.ofSeconds(5));
+      var _ = cluster.tryPollUntil(() -> hasDigests(offset), Duration.ofSeconds(5));
       maxDelayNanos = Math.max(maxDelayNanos, cluster.getSimulation().getNanoTime() - startNanos);
     }
     return Duration.ofNanos(maxDelayNanos);
   }
 
-  private boolean hasDigests(long offset, BucketRange buckets) {
+  private boolean hasDigests(long offset) {
     return readers.stream()
         .flatMap(node ->
             cluster
                 .getOperator()
                 .fetchReply(node.getId(), id -> new DigestRequest(id, offset), DigestReply.class)
                 .stream())
-        .anyMatch(reply -> reply.digests().buckets().getBucketCount() >= buckets.getBucketCount());
+        .anyMatch(reply -> reply.digests().buckets().equals(BucketRange.ALL));
   }
 
   private void commitRepeatedly(int partitionCount) {

@@ -9,15 +9,17 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.transaction.replay.RestoreFence;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader lacks its record digest while it is down, or while it defers a write. */
 class BackupDigestTest {
   @TempDir Path directory;
 
-  @Test
-  void backsUpCommitsWithoutRecordDigestOfOneShard() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backsUpCommitsWithoutRecordDigestOfOneShard(boolean isShardOfFence) throws Exception {
     Path backup = directory.resolve("backup");
     Key key = Key.of("seat", "section-1");
     try (var source = ProcessCluster.startShardedCluster(directory.resolve("source"));
@@ -29,7 +31,8 @@ class BackupDigestTest {
       Topology topology = ClusterConfig.load(source.getClusterFile()).toTopology();
       int fenceBucket = BucketRange.getBucket(RestoreFence.COUNTER_KEY.getPartitionHash());
       for (Topology.Node reader : topology.getNodes(Role.READER)) {
-        if (!BucketRange.ofShard(reader.shard(), topology.shardCount()).contains(fenceBucket)) {
+        if (BucketRange.ofShard(reader.shard(), topology.shardCount()).contains(fenceBucket)
+            == isShardOfFence) {
           source.killNode(reader.id());
         }
       }

@@ -422,7 +422,7 @@ public final class ClusterAdmin implements AutoCloseable {
     return client;
   }
 
-  ClusterConfig getConfig() {
+  public ClusterConfig getConfig() {
     return config;
   }
 

@@ -1,7 +1,6 @@
 package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
-import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
@@ -9,7 +8,6 @@ import io.sealstore.protocol.log.SharedHistory.LostRange;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.AdminMessage.WitnessReply;
 import io.sealstore.tools.admin.ClusterAdmin;
-import io.sealstore.transaction.replay.RestoreFence;
 import java.io.IOException;
 import java.util.List;
 
@@ -46,13 +44,15 @@ record LogEnd(
     // call.
     var _ = exchangeWitness(admin, previousWitness);
     long timeMillis = admin.fetchTimeMillis();
-    boolean wasInRestore = detectRestore(client);
+    int shardCount = admin.getConfig().shards();
+    boolean wasInRestore = RestoreProbe.detectRestore(client.getAsyncClient(), shardCount);
     // A release to which the cluster can still roll back must be able to read the manifest.
     boolean needsRecordDigest =
         admin.fetchLayout().clusterVersion() < ClusterDigests.OPTIONAL_RECORD_DIGEST_VERSION;
     ClusterDigests digests =
         ClusterDigests.fetchDigests(admin, client.fetchLatestPosition(), needsRecordDigest);
-    boolean isInRestore = wasInRestore || detectRestore(client);
+    boolean isInRestore =
+        wasInRestore || RestoreProbe.detectRestore(client.getAsyncClient(), shardCount);
     Witness witness = exchangeWitness(admin, previousWitness);
     // The id is read last, so it reveals a cluster that was created anew during this call.
     Layout layout = admin.fetchLayout();
@@ -72,18 +72,6 @@ record LogEnd(
       throw new LostCommitsException(witness);
     }
     return reply.witness();
-  }
-
-  private static boolean detectRestore(SealstoreClient client) {
-    try {
-      var _ = client.runReadOnly(transaction -> transaction.getCounter(RestoreFence.COUNTER_NAME));
-      return false;
-    } catch (NotAppliedException e) {
-      if (e.getReason() != NotAppliedException.Reason.INVALID_REQUEST) {
-        throw e;
-      }
-      return true;
-    }
   }
 
   /** Throws unless the backup in {@code directory} is one of this log. */
