@@ -2,7 +2,6 @@ package io.sealstore.cli;
 
 import io.sealstore.Position;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.tools.backup.LogTableSource;
 import io.sealstore.tools.bulk.Progress;
@@ -114,7 +113,7 @@ final class BulkCommands {
 
     private Position scanTables(List<String> tables, Consumer<List<VersionedRecord>> pageHandler) {
       try (var client = SealstoreClient.connect(config.loadClientConfig(Access.READ_ONLY))) {
-        return client.scanTables(TransactionOptions.DEFAULT, tables, pageHandler);
+        return client.scanTables(TableExport.SCAN_OPTIONS, tables, pageHandler);
       }
     }
 

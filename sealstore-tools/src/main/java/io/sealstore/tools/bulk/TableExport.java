@@ -3,12 +3,14 @@ package io.sealstore.tools.bulk;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.tools.files.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -18,6 +20,10 @@ import java.util.stream.Stream;
 
 /** Writes one snapshot of a table to a JSON Lines file, which appears only when it is complete. */
 public final class TableExport {
+  /** As in an import, the timeout of each request outlasts a restart of a shard's readers. */
+  public static final TransactionOptions SCAN_OPTIONS =
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1));
+
   /** Pages are encoded in parallel with the scan, whose snapshot expires under heavy writes. */
   private static final int MAX_PENDING_PAGES = 8;
 
