@@ -93,37 +93,54 @@ final class CallChecker {
       }
     }
     // This includes reads with atPosition of a snapshot that the same call has taken.
-    checkExpiredReads(call, isStale, reads, hasResult);
+    checkExpiredReads(call, isStale, hasBarrier, hasResult);
     checkRefusalAndDeletion(
         call, lowerBound, upperBound, sessionBound, hasBarrier, attempt, reads, trackedReads);
   }
 
+  /** Neither a pin nor full disks permit the read of an overdue record. */
   private void checkExpiredReads(
-      History.Call call, boolean isStale, List<History.Read> reads, boolean hasResult) {
-    checker.addCount(
-        checker.requiresPunctuality(call)
-            ? "calls with punctual expiry"
-            : "calls with permitted late expiry",
-        1);
-    if ((hasResult || call.outcome == History.Outcome.COMMITTED)
-        && !isStale
-        && checker.requiresPunctuality(call)
-        && !Main.OPTIONS.containsKey("disk")) {
-      for (History.Read read : reads) {
+      History.Call call, boolean isStale, boolean hasBarrier, boolean hasResult) {
+    // A stale read relies on the clock of its gateway, and an old position keeps its records.
+    if (!checker.requiresPunctuality(call)
+        || call.readsHistory
+        || (isStale && Nemesis.usesClocks())) {
+      checker.addCount("calls with permitted late expiry", 1);
+      return;
+    }
+    checker.addCount("calls with punctual expiry", 1);
+    for (History.Attempt attempt : call.attempts) {
+      // Without a barrier, an attempt that runs again can have seen an old snapshot.
+      boolean isFinal =
+          attempt == call.getLastAttempt()
+              && (hasResult || call.outcome == History.Outcome.COMMITTED);
+      for (History.Read read : attempt.reads) {
         for (History.Row row : read.rows()) {
-          if (row.expiryMillis() > 0
-              && row.version() != Model.OWN_VERSION
-              && row.expiryMillis() + 1002 + checker.logTimes.getPinMillis(read.getPartition(), row)
-                  < call.startMillis) {
+          if (row.version() != Model.OWN_VERSION && isOverdue(row, call)) {
             checker.report(
-                call.snapshotPosition == 0
-                    ? "EXPIRED_RECORD_READ"
-                    : "EXPIRED_RECORD_READ_AT_POSITION",
+                (isFinal || hasBarrier ? "" : "NOTE_")
+                    + (call.snapshotPosition == 0
+                        ? "EXPIRED_RECORD_READ"
+                        : "EXPIRED_RECORD_READ_AT_POSITION"),
                 "ageMillis=" + (call.startMillis - row.expiryMillis()) + " " + read + " " + call);
           }
         }
       }
     }
+    for (History.Failure failure : call.failures) {
+      History.RecordKey key = call.conditions.get(failure.index()).key();
+      if (key == null || failure.version() <= 0) {
+        continue;
+      }
+      History.Row row = checker.model.findRow(key, failure.version());
+      if (row.version() == failure.version() && isOverdue(row, call)) {
+        checker.report("EXPIRED_RECORD_IN_FAILURE", row + " " + call);
+      }
+    }
+  }
+
+  private static boolean isOverdue(History.Row row, History.Call call) {
+    return row.expiryMillis() > 0 && row.expiryMillis() + 1002 < call.startMillis;
   }
 
   private void checkRefusalAndDeletion(

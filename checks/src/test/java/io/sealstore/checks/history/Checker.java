@@ -163,6 +163,18 @@ final class Checker {
     addCount("feed gaps", history.gaps.size());
   }
 
+  /** Only a call that has lost an attempt can reserve. Conditional calls hide their attempts. */
+  static boolean mayReserve(History.Call call) {
+    return (call.kind.equals("transaction")
+            && (call.attempts.size() > 1
+                || (call.retryCount != 0
+                    && call.outcome != History.Outcome.COMMITTED
+                    && call.outcome != History.Outcome.READ_ONLY)))
+        || (call.kind.equals("conditional") && call.retryCount != 0)
+        || call.kind.equals("httpDeleteRange")
+        || call.kind.equals("deleteRange");
+  }
+
   private void collectLogTimes() {
     for (History.FeedPage page : pages) {
       logTimes.addUpperBound(page.through(), page.receiveMillis() + 1);
@@ -184,18 +196,7 @@ final class Checker {
       if (call.position > 0 && call.outcome != History.Outcome.PENDING) {
         logTimes.addUpperBound(call.position, call.endMillis + 1);
       }
-      // Only a call that has lost an attempt, or has only one, can have a reservation. Conditional
-      // calls hide their attempts.
-      boolean mayReserve =
-          (call.kind.equals("transaction")
-                  && (call.attempts.size() > 1
-                      || (call.retryCount != 0
-                          && call.outcome != History.Outcome.COMMITTED
-                          && call.outcome != History.Outcome.READ_ONLY)))
-              || (call.kind.equals("conditional") && call.retryCount != 0)
-              || call.kind.equals("httpDeleteRange")
-              || call.kind.equals("deleteRange");
-      if (!mayReserve) {
+      if (!mayReserve(call)) {
         continue;
       }
       Set<History.Partition> partitions = new HashSet<>();
@@ -345,9 +346,7 @@ final class Checker {
       if (actual.expiryMillis() > 0
           && !scan.call().readsHistory
           && requiresPunctuality(scan.call())
-          && !Main.OPTIONS.containsKey("disk")
-          && actual.expiryMillis() + 1002 + logTimes.getPinMillis(key.partition(), actual)
-              < scan.call().startMillis) {
+          && actual.expiryMillis() + 1002 < scan.call().startMillis) {
         report(
             "EXPIRED_RECORD_SCANNED",
             "ageMillis="

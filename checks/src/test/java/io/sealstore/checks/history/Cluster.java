@@ -256,7 +256,8 @@ final class Cluster {
         .environment()
         .put(
             "SEALSTORE_JAVA_OPTIONS",
-            "-Xmx1g -Xmn96m -XX:-UseTransparentHugePages "
+            "-Xmx%dm -Xmn%dm -XX:-UseTransparentHugePages "
+                    .formatted(Main.getOption("heap", 1024), Main.getOption("heap", 1024) * 3 / 32)
                 + (Main.getOption("rate", 0) == 1 || Main.getOption("jit", 0) == 1
                     ? ""
                     : "-XX:TieredStopAtLevel=1")

@@ -58,6 +58,7 @@ final class Generator {
 
   static final int SHELF_PARTITION_COUNT =
       Math.max(4, Main.getOption("cold", 0) * 350 / Main.getOption("shelfbytes", 700));
+  private static final int EXPIRING_PERCENT = Main.getOption("expiring", 0);
   static final int LEASE_PARTITION_COUNT = 1500;
   static final int WIDE_KEY_COUNT = 6000;
   private static final List<String> SORT_KEYS =
@@ -113,6 +114,9 @@ final class Generator {
   }
 
   String selectTable() {
+    if (EXPIRING_PERCENT > 0 && drawPercent(EXPIRING_PERCENT)) {
+      return drawPercent(70) ? "ttl" : "lease";
+    }
     return selectElement(
         List.of(
             "hot",

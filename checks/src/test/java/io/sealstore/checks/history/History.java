@@ -188,6 +188,9 @@ final class History {
     long forgottenResolutionMillis;
     long clientId;
 
+    /** When a Java function had its first reply from the cluster, or 0. */
+    volatile long firstReplyMillis;
+
     /** The position at which HTTP reads with atPosition ran, or 0. */
     long snapshotPosition;
 
@@ -306,8 +309,16 @@ final class History {
   final Queue<Period> wrongClockPeriods = new ConcurrentLinkedQueue<>();
 
   final Queue<Period> storageFaultPeriods = new ConcurrentLinkedQueue<>();
+  final Queue<Period> faultPeriods = new ConcurrentLinkedQueue<>();
   final Queue<ClockJump> jumps = new ConcurrentLinkedQueue<>();
   TableScan finalScan;
+
+  /** A fault counts until 10 s after its end, while its nodes start and load. */
+  boolean overlapsFault(long fromMillis, long toMillis) {
+    return faultPeriods.stream()
+        .anyMatch(
+            period -> period.startMillis <= toMillis && period.endMillis >= fromMillis - 10_000);
+  }
 
   static byte[] encodeBytes(String text) {
     return text.getBytes(ISO_8859_1);

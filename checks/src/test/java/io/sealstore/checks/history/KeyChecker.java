@@ -303,6 +303,10 @@ final class KeyChecker {
     }
   }
 
+  private static boolean hasReplyBefore(History.Call call, long timeMillis) {
+    return call.firstReplyMillis > 0 && call.firstReplyMillis < timeMillis;
+  }
+
   private void checkLifetime(
       History.Call call,
       List<History.Call> calls,
@@ -313,7 +317,13 @@ final class KeyChecker {
     if (call.isForgotten
         && call.endMillis < firstStartMillis + call.lifetimeMillis - 1000
         && !checker.logTimes.overlapsJumpTime(firstStartMillis, call.endMillis)) {
-      checker.report("FORGOTTEN_WITHIN_LIFETIME", formatCalls(calls) + call);
+      boolean overlapsDeletion =
+          keyDeletions.stream()
+              .anyMatch(deletion ->
+                  deletion.startNanos < call.endNanos && deletion.endNanos > call.startNanos);
+      checker.report(
+          "FORGOTTEN_WITHIN_LIFETIME",
+          "overlapsDeletion=" + overlapsDeletion + formatCalls(calls) + call);
     }
     Long position = checker.commitPositions.get(call);
     boolean hasIgnoredKey =
@@ -322,10 +332,17 @@ final class KeyChecker {
                     || call.outcome == History.Outcome.THROWN))
             || "CONDITION_FAILED".equals(call.reason)
             || "OUT_OF_BOUNDS".equals(call.reason);
-    // A refusal makes sure that no call which ended earlier can still commit.
+    // After a refusal, no call that had ended or had reached the cluster can still commit.
     if (hasIgnoredKey && checker.getUpperBound(call) < Long.MAX_VALUE) {
+      checker.addCount(
+          "running calls at a refusal",
+          calls.stream()
+              .filter(other ->
+                  hasReplyBefore(other, call.startMillis) && other.endNanos > call.endNanos)
+              .count());
       for (var later : commits.tailMap(checker.getUpperBound(call), false).values()) {
-        if (later.call().endNanos < call.startNanos
+        if ((later.call().endNanos < call.startNanos
+                || hasReplyBefore(later.call(), call.startMillis))
             && (!later.call().api.equals("http") || later.call().hasFixedId)
             && keyDeletions.isEmpty()) {
           checker.report(

@@ -417,6 +417,10 @@ public final class Main {
             + " epoch="
             + cluster.runCommand(20, "status").path("epoch"));
     cluster.stopNodes(cluster.nodes, false);
+    checkNodeLogs();
+  }
+
+  static void checkNodeLogs() throws Exception {
     for (Cluster.Node node : cluster.nodes) {
       for (String line :
           Files.readAllLines(

@@ -102,8 +102,11 @@ final class Nemesis {
       }
       String fault = remainingFaults.removeLast();
       String secondFault = faults.get(random.nextInt(faults.size()));
+      History.Period period = new History.Period();
+      Main.HISTORY.faultPeriods.add(period);
       if (fault.contains("-")) {
         injectSingleFault(fault);
+        period.endMillis = System.currentTimeMillis();
         continue;
       }
       FutureTask<Void> overlap =
@@ -117,6 +120,7 @@ final class Nemesis {
       Thread.startVirtualThread(overlap);
       injectFault(fault);
       overlap.get();
+      period.endMillis = System.currentTimeMillis();
     }
     if (usesClocks()) {
       for (Cluster.Node node : cluster.nodes) {

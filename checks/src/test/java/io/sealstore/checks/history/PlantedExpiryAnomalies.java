@@ -25,6 +25,7 @@ final class PlantedExpiryAnomalies {
 
   void plantExpiryAnomalies() {
     plantExpiredReadAnomalies();
+    plantOverdueAnomalies();
     // With its purge left out, an expired record stays in the model, and only the log time can hide
     // it.
     History.FeedPage purgePage =
@@ -124,6 +125,32 @@ final class PlantedExpiryAnomalies {
                 && PlantedAnomalies.isCommitted(call)
                 && !call.mode.equals("STALE"),
         call -> call.startMillis += 50_000);
+  }
+
+  private boolean overwritesExpiringRecord(History.Call call) {
+    return PlantedAnomalies.isCommitted(call)
+        && call.getLastAttempt().writes.keySet().stream()
+            .anyMatch(
+                key -> planter.baseline.model.findRow(key, call.position - 1).expiryMillis() > 0);
+  }
+
+  private void plantOverdueAnomalies() {
+    planter.mutateCall(
+        "stale read of a record that expired 1.1 s earlier",
+        "EXPIRED_RECORD_READ",
+        call ->
+            readsUnpinnedRecord(call)
+                && call.outcome == History.Outcome.READ_ONLY
+                && call.mode.equals("STALE")
+                && call.snapshotPosition == 0,
+        call ->
+            call.startMillis =
+                call.getLastAttempt().reads.getFirst().rows().getFirst().expiryMillis() + 1100);
+    planter.mutateCall(
+        "overwrite without the expiry in the feed",
+        "OVERWRITE_OMITS_EXPIRY",
+        this::overwritesExpiringRecord,
+        call -> call.getLastAttempt().endMillis += 1_000_000);
   }
 
   private void plantUnpurgedAnomalies(

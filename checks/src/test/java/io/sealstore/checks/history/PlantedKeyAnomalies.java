@@ -64,7 +64,23 @@ final class PlantedKeyAnomalies {
           call.startNanos = unknown.endNanos + 1;
           call.endNanos = unknown.startNanos - 1;
         });
+    plantRunningCall(unknown, hasNoKey);
     unknown.idempotencyKey = null;
+  }
+
+  private void plantRunningCall(History.Call running, Predicate<History.Call> hasNoKey) {
+    long firstReplyMillis = running.firstReplyMillis;
+    running.firstReplyMillis = 1;
+    planter.mutateCall(
+        "running call commits after a refusal",
+        "EARLIER_CALL_COMMITTED_AFTER_REFUSAL",
+        hasNoKey.and(call -> call.outcome == History.Outcome.THROWN && !call.mode.equals("STALE")),
+        call -> {
+          call.idempotencyKey = running.idempotencyKey;
+          call.startNanos = running.startNanos - 2;
+          call.endNanos = running.startNanos - 1;
+        });
+    running.firstReplyMillis = firstReplyMillis;
   }
 
   private void plantDeadlineAnomalies(

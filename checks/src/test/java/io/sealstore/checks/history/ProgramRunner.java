@@ -83,6 +83,7 @@ final class ProgramRunner {
           }
           default -> {
             return awaitAll(pendingReads)
+                .thenRun(this::recordFirstReply)
                 .thenCompose(_ -> runSequentialStep(step))
                 .thenCompose(_ -> runSteps(nextIndex));
           }
@@ -90,6 +91,7 @@ final class ProgramRunner {
       }
       return awaitAll(pendingReads)
           .thenApply(_ -> {
+            recordFirstReply();
             if (steps.stream().anyMatch(Generator.Step::isWrite)) {
               JavaWorker.writeMarker(call, attempt, writes);
             } else if (call.deadlineMillis > 0) {
@@ -98,6 +100,14 @@ final class ProgramRunner {
             }
             return true;
           });
+    }
+
+    /** A read of the transaction's own write needs no request. */
+    private void recordFirstReply() {
+      if (call.firstReplyMillis == 0
+          && List.copyOf(attempt.reads).stream().anyMatch(read -> read.ownWrites().isEmpty())) {
+        call.firstReplyMillis = System.currentTimeMillis();
+      }
     }
 
     private static CompletableFuture<Void> awaitAll(List<CompletableFuture<?>> futures) {

@@ -5,8 +5,6 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Checks the history that {@link RateLoad} has recorded, and the logs of the nodes. */
+/** Checks the history that {@link RateLoad} has recorded. */
 final class RateChecker {
 
   /** Returns the number of violations. */
@@ -100,7 +98,11 @@ final class RateChecker {
   }
 
   static void checkRecovery(
-      Cluster cluster, ClientConfig config, SealstoreClient observer, DelayedCopies delayed)
+      Cluster cluster,
+      ClientConfig config,
+      SealstoreClient observer,
+      DelayedCopies delayed,
+      RateSales sales)
       throws Exception {
     cluster.stopNodes(cluster.nodes, false);
     for (Cluster.Node node : cluster.nodes) {
@@ -108,6 +110,10 @@ final class RateChecker {
     }
     cluster.waitUntilReplicated(150);
     Main.printLine("after a kill of all nodes: violationCount=" + checkHistory(observer, false));
+    sales.checkPayments(observer);
+    if (Main.getOption("planted", 0) == 1) {
+      sales.checkDetection();
+    }
     RateLoad.ADDITION_COUNTS.decrementAndGet(0);
     for (int count = 0; count < 3; count++) {
       RateLoad.WRITES[0].removeAt(0);
@@ -130,22 +136,6 @@ final class RateChecker {
           "restore="
               + cluster.runCommand(200, "restore", "--from", Main.workDirectory + "/data/backup"));
       delayed.releaseAndCheck(SealstoreClient.connect(config), true);
-    }
-  }
-
-  static void checkNodeLogs(Cluster cluster) throws Exception {
-    for (Cluster.Node node : cluster.nodes) {
-      for (String line :
-          Files.readAllLines(
-              Main.workDirectory.resolve("logs").resolve(node.id + ".log"),
-              StandardCharsets.ISO_8859_1)) {
-        if ((line.contains(" ERROR ") && !line.contains("The disk is full"))
-            || line.matches("(java|io)\\.[\\w.]+(Exception|Error).*")) {
-          Main.reportViolation(
-              line.contains("Connection reset by peer") ? "NOTE_UNHANDLED_RESET" : "NODE_ERROR",
-              node + ": " + line);
-        }
-      }
     }
   }
 }

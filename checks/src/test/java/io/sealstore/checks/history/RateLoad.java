@@ -121,7 +121,7 @@ final class RateLoad {
         }
       }
     }
-    ClientPool pool = ClientPool.open(config, 2);
+    ClientPool pool = ClientPool.open(config, Main.getOption("threads", 2));
     int connectionCount = Main.getOption("connections", 12);
     for (int index = 0; index < connectionCount; index++) {
       ClientConnection connection = pool.createConnection();
@@ -449,6 +449,8 @@ final class RateLoad {
           }
         });
     startRateReports();
+    RateSales sales = new RateSales(config);
+    RateFeed feed = new RateFeed(SealstoreClient.connect(config));
     DelayedCopies delayed = Main.getOption("delayed", 0) == 1 ? new DelayedCopies(cluster) : null;
     Nemesis nemesis = new Nemesis(cluster, Main.getOption("seed", 1));
     long deadlineNanos = System.nanoTime() + Main.getOption("seconds", 120) * 1_000_000_000L;
@@ -469,6 +471,9 @@ final class RateLoad {
       Main.reportViolation("CALLS_HANG", "count=" + ACTIVE_COUNT);
     }
     scanner.join(60_000);
+    sales.waitForWorkers();
+    feed.waitForLatestPosition();
+    sales.checkPayments(observer);
     Metrics.checkMetrics(cluster);
     if (delayed != null) {
       delayed.releaseAndCheck(observer, false);
@@ -485,9 +490,10 @@ final class RateLoad {
             + verification.path("complete")
             + " epoch="
             + cluster.runCommand(20, "status").path("epoch"));
-    RateChecker.checkRecovery(cluster, config, observer, delayed);
+    RateChecker.checkRecovery(cluster, config, observer, delayed, sales);
     cluster.stopNodes(cluster.nodes, false);
-    RateChecker.checkNodeLogs(cluster);
+    Main.checkNodeLogs();
+    Main.printLine("checked=" + RateSales.COUNTS);
     Main.printLine(
         "commitCount="
             + COMMIT_COUNT
@@ -509,7 +515,7 @@ final class RateLoad {
         .start(() -> {
           for (long last = 0; Main.isRunning; ) {
             Main.sleepMillis(20_000);
-            long now = COMMIT_COUNT.get();
+            long now = COMMIT_COUNT.get() + RateSales.getCounter("commits").sum();
             Main.printLine(
                 "commitsPerSecond="
                     + (now - last) / 20

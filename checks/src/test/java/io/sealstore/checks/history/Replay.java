@@ -135,6 +135,9 @@ final class Replay {
     checkCommitValidity(position, attempt, call, window);
     Map<History.RecordKey, History.FeedChange> changes = new HashMap<>();
     addWriteChanges(feedCommit, attempt, call, changes);
+    if (feedCommit != null) {
+      checkOverwrites(feedCommit, attempt, call);
+    }
     if (call.endNanos - call.startNanos > 2e9
         && call.attempts.size() == 1
         && call.timeoutMillis == 80000) {
@@ -242,6 +245,44 @@ final class Replay {
     }
   }
 
+  /**
+   * The feed must report an expiry before a write that was sent over 1 s after it. A fault permits
+   * the open bug feed-omits-expiry-delete, because it can delay log time or unload the readers.
+   */
+  private void checkOverwrites(
+      History.FeedCommit feedCommit, History.Attempt attempt, History.Call call) {
+    long position = feedCommit.position();
+    long sendMillis = Math.max(attempt.endMillis, call.startMillis);
+    for (History.RecordKey key : attempt.writes.keySet()) {
+      if (!key.partition().hasExpiry()
+          || checker.model.isUnknownState(key.partition(), position - 1, position)) {
+        continue;
+      }
+      checker.addCount("writes into tables with expiry", 1);
+      History.Row row = checker.model.findRow(key, position - 1);
+      if (row.value() == null
+          || row.expiryMillis() <= 0
+          || row.equals(checker.rowsRemovedInGap.get(key))
+          || row.expiryMillis() + 1002 + checker.logTimes.getPinMillis(key.partition(), row)
+              >= sendMillis) {
+        continue;
+      }
+      checker.report(
+          checker.history.overlapsFault(sendMillis, feedCommit.receiveMillis())
+                  || !checker.requiresPunctuality(call)
+              ? "NOTE_OVERWRITE_OMITS_EXPIRY"
+              : "OVERWRITE_OMITS_EXPIRY",
+          "ageMillis="
+              + (sendMillis - row.expiryMillis())
+              + " key="
+              + key
+              + " "
+              + row
+              + " "
+              + call);
+    }
+  }
+
   private void addWriteChanges(
       History.FeedCommit feedCommit,
       History.Attempt attempt,
@@ -319,8 +360,10 @@ final class Replay {
       return;
     }
     checker.addCount("commits on expiring records", 1);
-    if (Math.max(attempt.endMillis, call.startMillis)
-        > row.expiryMillis() + checker.logTimes.getPinMillis(key.partition(), row) + 2) {
+    // Only the call's own reservation defers the expiry for its commit.
+    long pinMillis =
+        Checker.mayReserve(call) ? checker.logTimes.getPinMillis(key.partition(), row) : 0;
+    if (Math.max(attempt.endMillis, call.startMillis) > row.expiryMillis() + pinMillis + 2) {
       checker.report(
           "COMMIT_ON_EXPIRED_RECORD",
           "key="
