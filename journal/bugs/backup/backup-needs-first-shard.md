@@ -1,6 +1,6 @@
 # `backup` failed while the first shard had no reader
 
-**Found by** an independent tester (a model), as an [untraced lead](../../measurements/attacks-on-memory-fixes.md).
+**Found by** an independent tester (a model), as an [untraced lead](../../measurements/attacks-on-memory-fixes.md). A second one reported it as backup-stops-without-reader-of-first-shard.
 
 **Symptom.** `backup` failed with `TIMEOUT` while shard 0 had no reader, and a continuous backup wrote no manifest. Both worked without any other shard.
 

@@ -2,16 +2,25 @@ package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Readers can need longer than a call's default timeout to load their shard. */
+/** {@code export} while a shard has no reader. */
 class ExportOutageTest {
   @TempDir Path directory;
 
+  /** Readers can need longer than a call's default timeout to load their shard. */
   @Test
   void exportsTableOnceItsReaderHasRestarted() throws Exception {
     Path file = directory.resolve("seats.jsonl");
@@ -26,6 +35,33 @@ class ExportOutageTest {
 
       export.get().assertSuccess();
       assertThat(file).content().contains("sold");
+    }
+  }
+
+  @Test
+  void omitsOverdueRecordThatLogTimeHasNotReached() throws Exception {
+    Path file = directory.resolve("holds.jsonl");
+    Duration timeToLive = Duration.ofSeconds(3);
+    try (var cluster = ProcessCluster.startShardedCluster(directory.resolve("cluster"));
+        var client = cluster.connectClient()) {
+      Topology topology = ClusterConfig.load(cluster.getClusterFile()).toTopology();
+      int bucket = BucketRange.getBucket(Key.of("hold", "section-1").getPartitionHash());
+      client.commitConditionally(
+          Map.of(),
+          writes -> {
+            writes.put(Key.of("hold", "section-1", "overdue"), new byte[1], timeToLive);
+            writes.put(Key.of("hold", "section-1", "live"), new byte[1], Duration.ofHours(1));
+          });
+      for (Topology.Node reader : topology.getNodes(Role.READER)) {
+        if (BucketRange.ofShard(reader.shard(), topology.shardCount()).contains(bucket)) {
+          cluster.killNode(reader.id());
+        }
+      }
+      Thread.sleep(timeToLive.plusSeconds(2));
+
+      cluster.runSubcommand("export", "hold", "--from-log", "--to", file).assertSuccess();
+
+      assertThat(Files.readAllLines(file)).singleElement().asString().contains("live");
     }
   }
 }

@@ -6,6 +6,7 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
 import io.sealstore.transaction.store.RecordCursor;
@@ -57,20 +58,26 @@ public final class LogTableSource implements TableExport.Source {
       throw new IOException(Refusal.RESTORE_DETAIL);
     }
     List<Key> tableKeys = tables.stream().map(Key::ofScannedTable).toList();
+    // Log time stands still while the disks are full, or no reader of a shard requests ticks.
+    long overdueMillis = ReadTime.computeOverdueMillis(manifest.lastTimeMillis());
     new BackupReplay(directory, manifest, settings, progress)
         .replayThrough(
             manifest.getLastPosition(),
-            (store, buckets) -> readRecords(store.openCursor(buckets), tableKeys, pageHandler));
+            (store, buckets) ->
+                readRecords(store.openCursor(buckets), tableKeys, overdueMillis, pageHandler));
     pageHandler.accept(page);
     return new Position(manifest.getLastPosition());
   }
 
   private void readRecords(
-      RecordCursor cursor, List<Key> tableKeys, Consumer<List<VersionedRecord>> pageHandler) {
+      RecordCursor cursor,
+      List<Key> tableKeys,
+      long overdueMillis,
+      Consumer<List<VersionedRecord>> pageHandler) {
     RecordVisitor visitor =
         (_, bytes, keySize, valueSize, version, expiryMillis) -> {
-          if (tableKeys.stream().anyMatch(tableKey -> tableKey.hasSameTable(bytes))) {
-
+          boolean isOverdue = expiryMillis != Mutation.NO_EXPIRY && expiryMillis <= overdueMillis;
+          if (!isOverdue && tableKeys.stream().anyMatch(tableKey -> tableKey.hasSameTable(bytes))) {
             Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
             byte[] value = Arrays.copyOfRange(bytes, keySize, keySize + valueSize);
             page.add(new VersionedRecord(key, value, version, Mutation.toExpiryTime(expiryMillis)));
