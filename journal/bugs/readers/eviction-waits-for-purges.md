@@ -19,4 +19,4 @@ Loads up to 112.5% of the limit, as before, slow the commits down for the sake o
 **Tests.** `EvictionScenarioTest.restartsAfterHoldsOfAllPartitionsHaveExpired` and `acceptsPutsWhileHoldsOfAllPartitionsExpire`, `EvictionModelTest`, and the mutants `evict-nothing-that-is-due` and `evict-ignores-earlier-time-reset`.
 The three reproductions pass, and the restarted readers used 102% of their limit.
 
-**Cost.** After such a stop each partition with an expired record is loaded twice. While unevictable data fills a reader, its evicted records are not purged, so the feed reports their expiry late.
+**Cost.** After such a stop each partition with an expired record is loaded twice. It caused [full-reader-never-purges](full-reader-never-purges.md).

@@ -14,6 +14,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param takeoverDelayNanos how long each replica waits for a manifest of the one before it
  * @param minTrimDelayNanos how long replaced files and the log below a new checkpoint are kept for
  *     lagging readers
+ * @param maxHeldEntryCount the most entries per stripe that a reader or a lease keeps from the trim
  */
 public record CheckpointSettings(
     long minLogBytes,
@@ -21,11 +22,32 @@ public record CheckpointSettings(
     int stepBytes,
     long minBytesPerSecond,
     long takeoverDelayNanos,
-    long minTrimDelayNanos) {
+    long minTrimDelayNanos,
+    long maxHeldEntryCount) {
+  /** A storage node indexes this many entries in 384 MiB of heap. */
+  private static final long DEFAULT_MAX_HELD_ENTRY_COUNT = 32 << 20;
+
   /** See journal/decisions/replay-distance.md. */
   public static final CheckpointSettings DEFAULT =
       new CheckpointSettings(
           256 << 20, 3_700_000_000L, 256 << 10, 16 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
+
+  public CheckpointSettings(
+      long minLogBytes,
+      long maxReplayBytes,
+      int stepBytes,
+      long minBytesPerSecond,
+      long takeoverDelayNanos,
+      long minTrimDelayNanos) {
+    this(
+        minLogBytes,
+        maxReplayBytes,
+        stepBytes,
+        minBytesPerSecond,
+        takeoverDelayNanos,
+        minTrimDelayNanos,
+        DEFAULT_MAX_HELD_ENTRY_COUNT);
+  }
 
   /** Returns the size of a block before compression. A lookup reads one of each layer. */
   int getBlockBytes() {

@@ -190,9 +190,9 @@ final class Evictor {
   /** Returns whether commits or purges wait for a checkpoint. */
   boolean isUrgent() {
     boolean lacksMemory =
-        usedBytes > settings.limitBytes()
-            || (dueLoads == DueLoads.LACK_MEMORY && getFreeDueBytes() > getFreeBytes());
-    return (lacksMemory && !isStuck && kept.getDirtyBytes() > 0) || hasStalledWrites();
+        (usedBytes > settings.limitBytes() && !isStuck)
+            || (dueLoads == DueLoads.LACK_MEMORY && getFreeDueBytes() > getFreePurgeBytes());
+    return (lacksMemory && kept.getDirtyBytes() > 0) || hasStalledWrites();
   }
 
   /** Returns the share of the puts into this shard that gateways should refuse, from 0 to 100. */
@@ -295,18 +295,28 @@ final class Evictor {
     loader.stopLoading();
   }
 
-  /** A purge makes its partition dirty, so these loads stay below the limit, and slow no commit. */
   private void loadDuePartitions() {
     if (partitions.getPartitionCount() == 0 || !listener.canPurge()) {
       dueLoads = DueLoads.STARTED;
-      return;
+    } else if (isStuck && !hasRoom()) {
+      dueLoads = DueLoads.LACK_LOOKUPS; // The hand has yet to count the previous loads.
+    } else {
+      long freeBytes = getFreePurgeBytes();
+      // Unless a checkpoint or a purge will make room, one partition is loaded whatever its size.
+      boolean isIdle =
+          freeBytes > 0
+              && (pressure != Pressure.HIGH || kept.getDueBytes() + kept.getDirtyBytes() == 0);
+      dueLoads =
+          loader.loadDuePartitions(dueMillis, Math.min(freeBytes, getFreeDueBytes()), isIdle);
     }
-    // Unless a checkpoint or a purge will make room, one partition is loaded whatever its size.
-    boolean isIdle =
-        getFreeBytes() > 0
-            && (pressure != Pressure.HIGH || kept.getDueBytes() + kept.getDirtyBytes() == 0);
-    dueLoads =
-        loader.loadDuePartitions(dueMillis, Math.min(getFreeBytes(), getFreeDueBytes()), isIdle);
+  }
+
+  /**
+   * A purge makes its partition dirty, so its load stays below the limit, and slows no commit.
+   * While {@link #isStuck}, puts are refused anyway, and only purges free the evicted hashes.
+   */
+  private long getFreePurgeBytes() {
+    return isStuck ? getFreeDueBytes() - kept.getDirtyBytes() : getFreeBytes();
   }
 
   private long getFreeBytes() {

@@ -8,6 +8,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.log.TrimHold;
 import io.sealstore.protocol.log.Witness;
 import io.sealstore.protocol.message.LogMessage.Trim;
@@ -31,6 +32,9 @@ import java.util.Queue;
  *   <li>The rest of the first yields when a stripe is full.
  *   <li>A former primary never yields.
  * </ol>
+ *
+ * <p>On disks of any size, the heap of the storage nodes bounds the entries that the first three
+ * hold.
  *
  * <p>Every reader decides and repeats it, because {@link Trim} is idempotent. A storage node hears
  * from the readers of one shard only, since the anchor's size and the number of readers both grow
@@ -135,7 +139,7 @@ final class LogTrimmer {
       dueDeletionOffset = anchorOffset;
     }
     if (!mayHoldOnlyCopy(appliedOffset)) {
-      raiseOffsets(safeOffset, anchorOffset);
+      raiseOffsets(safeOffset, anchorOffset, appliedOffset);
     }
     // A storage node counts as repaired only after a list of files that covers the earlier epochs.
     long epochStartOffset = context.layouts().getLayout().startOffset() - 1;
@@ -167,7 +171,7 @@ final class LogTrimmer {
             || replication.peerTimeline().equals(Replication.NO_TIMELINE));
   }
 
-  private void raiseOffsets(long safeOffset, long anchorOffset) {
+  private void raiseOffsets(long safeOffset, long anchorOffset, long appliedOffset) {
     boolean isShortOfSpace = hasHeadroomBelow(MIN_HEADROOM_SHARE);
     long logLimit = isShortOfSpace ? safeOffset : leases.limitTrimOffset(dueOffset);
     long fileLimit =
@@ -182,8 +186,24 @@ final class LogTrimmer {
           Math.max(
               readerHold.limitDeletionOffset(fileLimit), Math.min(fileLimit, erasedAnchorOffset));
     }
+    if (leases.hasQuorum()) { // Otherwise the layout may lack a gap.
+      logLimit = Math.max(logLimit, Math.min(dueOffset, findLowestHeldOffset(appliedOffset)));
+    }
     trimOffset = Math.max(trimOffset, Math.min(logLimit, hold.offset()));
     deletionOffset = Math.max(deletionOffset, fileLimit);
+  }
+
+  /** Returns the offset from which the log has {@code maxHeldEntryCount} entries per stripe. */
+  private long findLowestHeldOffset(long appliedOffset) {
+    Layout layout = context.layouts().getLayout();
+    long offset =
+        appliedOffset + 1 - settings.maxHeldEntryCount() * context.getTopology().stripeCount();
+    for (Segment segment : layout.sealedSegments().reversed()) {
+      if (segment.isGap() && segment.endOffset() > offset) {
+        offset -= segment.endOffset() - segment.startOffset();
+      }
+    }
+    return offset;
   }
 
   private boolean hasHeadroomBelow(double share) {

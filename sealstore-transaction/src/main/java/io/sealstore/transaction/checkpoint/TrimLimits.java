@@ -38,10 +38,15 @@ final class TrimLimits {
    * Returns the highest trim offset up to {@code trimOffset} that every lease is known to allow.
    */
   long limitTrimOffset(long trimOffset) {
+    return hasQuorum()
+        ? reportsByNodeId.values().stream().mapToLong(Report::offset).reduce(trimOffset, Math::min)
+        : Layout.FIRST_OFFSET;
+  }
+
+  /** Returns whether f+1 layout nodes have recently reported. */
+  boolean hasQuorum() {
     removeExpiredReports();
-    return reportsByNodeId.size() <= context.getTopology().tolerance()
-        ? Layout.FIRST_OFFSET
-        : reportsByNodeId.values().stream().mapToLong(Report::offset).reduce(trimOffset, Math::min);
+    return reportsByNodeId.size() > context.getTopology().tolerance();
   }
 
   TrimHold computeReaderHold() {
