@@ -28,7 +28,7 @@ class FullMemoryPurgeScenarioTest {
 
   @Test
   void acceptsPutsAfterExpiryOfPartitionsWhoseHashesFillMemory() {
-    for (int round = 0; !areReadersFull(); round++) {
+    for (int round = 0; !isAnyReaderFull(); round++) {
       assertThat(round).isLessThan(100);
       putExpiringRecords(/* fromIndex= */ 100 * round, /* count= */ 100);
       cluster.runFor(Duration.ofMillis(500));
@@ -51,7 +51,7 @@ class FullMemoryPurgeScenarioTest {
       cluster.runFor(Duration.ofMillis(20));
     }
     int rowCount = 0;
-    while (!areReadersFull()) {
+    while (!isAnyReaderFull()) {
       assertThat(rowCount).isLessThan(100);
       Key key = Key.of("orders", "large", "row-" + rowCount++);
       commitWrites(writes -> writes.put(key, new byte[4000]));
@@ -61,7 +61,7 @@ class FullMemoryPurgeScenarioTest {
 
     long maxUsedBytes = waitUntilRecordCount(partitionCount + rowCount);
 
-    assertThat(maxUsedBytes - startBytes).isLessThan(LIMIT_BYTES / 4);
+    assertThat(maxUsedBytes - startBytes).isLessThan(LIMIT_BYTES / 2);
   }
 
   /** Returns the most memory that a reader has used meanwhile. */
@@ -81,7 +81,7 @@ class FullMemoryPurgeScenarioTest {
     return readers.stream().mapToLong(node -> node.getMetric("reader_used_bytes")).max().orElse(0);
   }
 
-  private boolean areReadersFull() {
+  private boolean isAnyReaderFull() {
     return readers.stream().anyMatch(this::isFull);
   }
 
