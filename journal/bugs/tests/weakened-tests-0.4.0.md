@@ -18,4 +18,6 @@
 | `RecoveryTest` | Not reverted. It reads 10 KB above the former limit, because the progress files are read in whole blocks. |
 | `AppendWindowTest` | Not reverted. It follows the documented [latency target](../../decisions/one-latency-target.md), and `slow-syncs-pass-for-saturation` is open. |
 | `power-loss-check` | Not reverted. The 60 s limit only the start of the nodes; the refusal has the same deadline as before. |
+| Python's validation cases | A transaction now reads one snapshot, so a function without writes no longer runs again after a later write. `test_validation.py` has the cases without a successor: an outdated last read, also of 20,000; a record that moves around 21,000 reads; an invalid write; and a function without reads. The trust in an absent key after a restore moved to the gateway, and is in `RepeatTest`. |
+| `RebuiltClusterTest` | Its rewrite in d6669e2b had lost the client that knows only addresses. Both cases are back, with and without a log. |
 | `GatewayProbeTest` and five cases of `FailoverTest`; `JoinedIdOracle`, the upgrade scenarios, six models and 24 mutants | They ended with their mechanisms. No comparison with their successors was made. |

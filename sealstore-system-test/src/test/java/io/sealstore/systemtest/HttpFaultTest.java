@@ -88,25 +88,14 @@ class HttpFaultTest {
   @Test
   void resolvesUnknownOutcomeAfterStoragePause() throws Exception {
     long initialValue = readCounter();
-    var additions = List.of(Map.of("key", COUNTER, "delta", 1));
-    var options = Map.of("timeoutMillis", 300);
-    JsonNode error;
-    cluster.getNodeProcess("storage-1").sendSignal("STOP");
-    try {
-      error =
-          gateway
-              .postJson("/v1/commit", Map.of("additions", additions, "options", options))
-              .assertError(504, "outcome_unknown", "unknown");
-      gateway
-          .postJson("/v1/read", Map.of("counters", List.of(COUNTER), "options", options))
-          .assertError(503, "unavailable", "not_applied");
-      assertThat(waitForReadiness(503).get("unmetConditions").propertyNames())
-          .containsExactly("gateway_ready");
-      gateway.getPath("/health").parseJson(200);
-    } finally {
-      cluster.getNodeProcess("storage-1").sendSignal("CONT");
+    HttpEndpoint.Reply reply = commitDuringStoragePause();
+    // If the last read is over 1 s old, the commit first awaits a position, and is never sent.
+    while (reply.status() != 504) {
+      reply.assertError(503, "unavailable", "not_applied");
+      assertThat(readCounter()).isEqualTo(initialValue);
+      reply = commitDuringStoragePause();
     }
-    waitForReadiness(200);
+    JsonNode error = reply.assertError(504, "outcome_unknown", "unknown");
 
     JsonNode outcome =
         gateway
@@ -239,6 +228,26 @@ class HttpFaultTest {
         config.identityName(),
         false,
         null);
+  }
+
+  private static HttpEndpoint.Reply commitDuringStoragePause() throws Exception {
+    var additions = List.of(Map.of("key", COUNTER, "delta", 1));
+    var options = Map.of("timeoutMillis", 300);
+    HttpEndpoint.Reply reply;
+    cluster.getNodeProcess("storage-1").sendSignal("STOP");
+    try {
+      reply = gateway.postJson("/v1/commit", Map.of("additions", additions, "options", options));
+      gateway
+          .postJson("/v1/read", Map.of("counters", List.of(COUNTER), "options", options))
+          .assertError(503, "unavailable", "not_applied");
+      assertThat(waitForReadiness(503).get("unmetConditions").propertyNames())
+          .containsExactly("gateway_ready");
+      gateway.getPath("/health").parseJson(200);
+    } finally {
+      cluster.getNodeProcess("storage-1").sendSignal("CONT");
+    }
+    waitForReadiness(200);
+    return reply;
   }
 
   private static long readCounter() throws Exception {

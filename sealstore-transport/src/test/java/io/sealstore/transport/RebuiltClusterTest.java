@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import static io.sealstore.transport.ClusterAddresses.UNKNOWN_CLUSTER_ID;
 import static io.sealstore.transport.HostFixture.ANY_PORT;
 import static io.sealstore.transport.HostFixture.SERVER_ID;
 import static io.sealstore.transport.HostFixture.createWrite;
@@ -16,6 +17,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client of the clusters east and west finds a cluster with a third id at their addresses. */
 class RebuiltClusterTest {
@@ -66,6 +69,26 @@ class RebuiltClusterTest {
     client.host.execute(() -> client.host.addClusterId(REBUILT_ID));
     client.sendToServer(createWrite(2, 10));
     assertThat(takeNext(client.writes).offset()).isEqualTo(2);
+  }
+
+  /** This client has only addresses, and has followed a failover from east to west. */
+  @ParameterizedTest
+  @CsvSource({"east, 0, true", "east, 7, true", "rebuilt-east, 0, true", "rebuilt-east, 7, false"})
+  void acceptsRebuiltClusterAfterItHasLearnedBothIds(String id, long logId, boolean isKnown)
+      throws HandshakeException {
+    var addresses =
+        new ClusterAddresses(
+            UNKNOWN_CLUSTER_ID,
+            Map.of(),
+            /* credentials= */ null,
+            /* delegator= */ null,
+            /* secondClusterId= */ UNKNOWN_CLUSTER_ID);
+    NetworkHost client = fixture.createHost(NetworkHost.CLIENT_NODE_ID, addresses).host;
+    client.getEnvironment().setLogId(logId);
+    client.acceptPreamble("east", "gateway-1");
+    client.acceptPreamble("west", "gateway-1");
+
+    assertThat(client.acceptPreamble(id, "gateway-1")).isEqualTo(isKnown);
   }
 
   /** The server echoes the messages of its own log, and reports that log after any other. */

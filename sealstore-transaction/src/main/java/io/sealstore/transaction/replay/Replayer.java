@@ -215,16 +215,6 @@ public final class Replayer {
     return digest;
   }
 
-  /** Returns the offset of the last batch, or 0. */
-  public long getBatchOffset() {
-    return batchOffset;
-  }
-
-  /** Returns the commit time of the last batch that was applied here, or 0. */
-  public long getBatchTimeMillis() {
-    return batch.getTimeMillis();
-  }
-
   /** Returns the log time after the last batch. It is the same on every shard. */
   public LogTime getLogTime() {
     return times.getTime();
