@@ -14,7 +14,16 @@ mtype record = ABSENT;
 byte endPosition;
 byte purgePosition, markerPosition; /* in the conflict table */
 
+bool isFinalized; /* until then, a gateway of an earlier version may write no marker */
+byte finalizedPosition;
+
 bool hasOutcomeSinceStart; /* used only by the property */
+
+#ifdef MUTANT_RULE_9_CHECK_IGNORES_VERSION
+#define COVERS_REMOVALS_SINCE(position) true
+#else
+#define COVERS_REMOVALS_SINCE(position) (isFinalized && position >= finalizedPosition)
+#endif
 
 #ifdef MUTANT_RULE_9_CHECK_IGNORES_PURGE
 #define IS_PURGED_SINCE(position) false
@@ -38,6 +47,8 @@ end:
        endPosition++; record = PRESENT; hasOutcomeSinceStart = true
      }
   :: atomic { endPosition < END && record != PRESENT -> write_fence() }
+  :: atomic { endPosition < END && record != ABSENT && !isFinalized -> endPosition++; record = ABSENT }
+  :: atomic { !isFinalized -> isFinalized = true; finalizedPosition = endPosition }
   :: atomic { record == PRESENT -> record = UNPURGED }
   :: atomic {
        endPosition < END && record == UNPURGED ->
@@ -60,7 +71,8 @@ end:
   atomic { record != PRESENT -> write_fence(); hasHiddenOutcome = hasOutcomeSinceStart }
   atomic {
     if
-    :: markerPosition <= startPosition && !IS_PURGED_SINCE(startPosition) ->
+    :: markerPosition <= startPosition && !IS_PURGED_SINCE(startPosition) &&
+       COVERS_REMOVALS_SINCE(startPosition) ->
        CHECK(refusal_hides_no_commit, !hasHiddenOutcome)
     :: else
     fi

@@ -14,7 +14,7 @@ A purge already writes a second hash of its key. A deletion of keys, and a fence
 **The gaps of [the search](requests-fence-hides-expired-commit.md).** A reader that ignored `changedSince` returned its newest snapshot, which could pass for the key's last write. That had a third cause, which reproduces: a stored result of over 16 KiB, whose read took a path without the selector.
 The call now fences the key first, and searches up to that fence with an exact selector. A reader that has discarded the start [refuses](requests-restarted-replica-hides-commit.md), and the conflict table then decides. One of an earlier version names the fence, and is asked again with the former selector.
 
-**What remains.** Without snapshots, a call is still forgotten if its own key has lost an outcome since its start, or if the conflict table has evicted that start. While gateways of an earlier version run, their removals leave no marker.
+**What remains.** Without snapshots, a call is still forgotten if its own key has lost an outcome since its start, or if the conflict table has evicted that start. So it is [below cluster version 6](old-gateway-deletion-hides-commit.md).
 
 **Cost.** A deletion of keys has twice as many deletes. A stopped call makes one read less for each fence.
 

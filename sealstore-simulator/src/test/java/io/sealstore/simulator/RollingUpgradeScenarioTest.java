@@ -1,10 +1,12 @@
 package io.sealstore.simulator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.VersionRange;
@@ -18,6 +20,7 @@ import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -109,6 +112,56 @@ class RollingUpgradeScenarioTest {
 
     assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(1)))
         .hasStackTraceContaining("the cluster has been finalized at clusterVersion=" + NEW_VERSION);
+  }
+
+  /** An old gateway can have deleted a commit's key without a trace in the conflict table. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void forgetsStoppedCallThatBeganBeforeFinalization(int upgradeStepCount) {
+    startCluster(1);
+
+    Throwable failure =
+        runStoppedCall(() -> {
+          if (upgradeStepCount > 0) {
+            restartNodes(cluster.getNodes(), NEW_RELEASE);
+          }
+          if (upgradeStepCount > 1) {
+            finalizeUpgrade();
+          }
+        });
+
+    assertThat(failure).hasMessageContaining("no longer know which");
+  }
+
+  @Test
+  void refusesStoppedCallThatBeganAfterFinalization() {
+    startCluster(1);
+    restartNodes(cluster.getNodes(), NEW_RELEASE);
+    finalizeUpgrade();
+
+    assertThat(runStoppedCall(this::sellTicket)).hasMessageContaining("ALREADY_REFUSED");
+  }
+
+  /**
+   * Another call fences the key. After 70 s, the readers have discarded the snapshots around it.
+   */
+  private Throwable runStoppedCall(Runnable duringCall) {
+    TransactionOptions options =
+        TransactionOptions.DEFAULT
+            .withIdempotencyKey(IdempotencyKey.of("payment"))
+            .withTimeout(Duration.ofMinutes(5));
+    var slowStage = new CompletableFuture<Boolean>();
+    var call =
+        client.runTransaction(
+            options, transaction -> slowStage.thenRun(() -> transaction.delete(SALES)));
+    cluster.runFor(Duration.ofSeconds(1));
+    AsyncSealstoreClient otherClient = cluster.connectClient().getApi();
+    cluster.waitForResult(otherClient.runTransaction(options, _ -> completedFuture(false)));
+    sellTicket();
+    duringCall.run();
+    cluster.runFor(Duration.ofSeconds(70));
+    slowStage.complete(true);
+    return cluster.waitForResult(call.handle((_, failure) -> failure));
   }
 
   private VersionRange getOldRelease() {

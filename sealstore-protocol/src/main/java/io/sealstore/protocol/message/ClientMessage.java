@@ -198,20 +198,6 @@ public sealed interface ClientMessage extends Message {
     public CommitReply(long requestId, Outcome outcome, boolean isFromLog) {
       this(requestId, outcome, isFromLog, 0, List.of(), List.of(), ReadTime.NONE);
     }
-
-    /** Creates the reply to a record that has committed with a time to live. */
-    public static CommitReply ofExpiringWrites(
-        long requestId, Outcome outcome, long expiryBaseMillis) {
-      return new CommitReply(
-          requestId,
-          outcome,
-          /* isFromLog= */ true,
-          0,
-          List.of(),
-          List.of(),
-          ReadTime.NONE,
-          expiryBaseMillis);
-    }
   }
 
   /**
@@ -264,9 +250,21 @@ public sealed interface ClientMessage extends Message {
   /**
    * The verdict that a record with these reads would get at {@code snapshot}, which includes the
    * barrier's watermark: a retry at or after it needs no further barrier (rule 10).
+   *
+   * @param coversRemovals whether this answers a check of {@code KeyRemovals}, and every gateway
+   *     has marked its removals since the request's snapshot
    */
   @WireId(8)
-  record ValidateReply(long requestId, long snapshot, Outcome outcome) implements ClientMessage {}
+  record ValidateReply(
+      long requestId,
+      long snapshot,
+      Outcome outcome,
+      @Since(value = 6, isIgnorable = true) boolean coversRemovals)
+      implements ClientMessage {
+    public ValidateReply(long requestId, long snapshot, Outcome outcome) {
+      this(requestId, snapshot, outcome, /* coversRemovals= */ false);
+    }
+  }
 
   /**
    * This copy of the request had no effect.

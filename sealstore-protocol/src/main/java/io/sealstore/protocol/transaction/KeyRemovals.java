@@ -14,6 +14,9 @@ import java.util.List;
  * key's <b>marker</b>, which never has a record. A fence of an absent key does neither.
  */
 public final class KeyRemovals {
+  /** The gateways of earlier versions write no marker. */
+  public static final int FIRST_VERSION = 6;
+
   private static final byte[] KEY_TABLE =
       IdempotencyRecord.createKey("").getTable().getBytes(UTF_8);
   private static final String MARKER_TABLE = "removed";

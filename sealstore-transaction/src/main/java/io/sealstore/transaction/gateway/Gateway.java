@@ -18,6 +18,7 @@ import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.admission.AdmissionControl;
@@ -52,6 +53,7 @@ public final class Gateway {
   private final ReadRouter router;
   private final ChangeFeedService feed;
   private final CommitBatcher batcher;
+  private final RemovalCoverage removalCoverage = new RemovalCoverage();
 
   public Gateway(NodeContext context, GatewaySettings settings) {
     this.environment = context.environment();
@@ -75,6 +77,7 @@ public final class Gateway {
 
     this.gatewayHealth = new GatewayHealth(context, router, admission, batcher, diskPressure);
     new CommitService(context, reads, router, admission, diskPressure, batcher).addHandlers();
+    context.layouts().addListener(removalCoverage::recordLayout);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
@@ -210,7 +213,12 @@ public final class Gateway {
             true,
             request.reads().getSizeBytes());
     if (call != null) {
-      router.routeValidation(call.session().id, request, call);
+      router.routeValidation(
+          call.session().id,
+          request,
+          KeyRemovals.isCheck(request.reads())
+              ? reply -> call.sendReply(removalCoverage.addCoverage(request.snapshot(), reply))
+              : call);
     }
   }
 

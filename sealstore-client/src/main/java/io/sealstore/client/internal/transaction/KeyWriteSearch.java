@@ -190,7 +190,8 @@ final class KeyWriteSearch {
 
     @Override
     protected void handleReply(ClientMessage message) {
-      result.complete(((ValidateReply) message).outcome().verdict() == Verdict.COMMITTED);
+      var reply = (ValidateReply) message;
+      result.complete(reply.coversRemovals() && reply.outcome().verdict() == Verdict.COMMITTED);
     }
   }
 }

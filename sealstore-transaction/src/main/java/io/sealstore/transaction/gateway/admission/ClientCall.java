@@ -185,7 +185,11 @@ public final class ClientCall implements Consumer<ClientMessage> {
           case ReadReply read ->
               new ReadReply(requestId, read.snapshot(), read.values(), read.time());
           case ValidateReply validation ->
-              new ValidateReply(requestId, validation.snapshot(), validation.outcome());
+              new ValidateReply(
+                  requestId,
+                  validation.snapshot(),
+                  validation.outcome(),
+                  validation.coversRemovals());
           case ScanReply scan ->
               new ScanReply(
                   requestId,

@@ -5,6 +5,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadTime;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
@@ -45,7 +46,15 @@ final class CommitReplier implements PendingCommit.OutcomeHandler {
     ClientCall call = commit.call;
     if (outcome.verdict() == Verdict.COMMITTED && commit.hasLiveExpiringWrites()) {
       call.sendReply(
-          CommitReply.ofExpiringWrites(call.requestId(), outcome, commit.expiryBaseMillis));
+          new CommitReply(
+              call.requestId(),
+              outcome,
+              /* isFromLog= */ true,
+              /* snapshot= */ 0,
+              List.of(),
+              List.of(),
+              ReadTime.NONE,
+              commit.expiryBaseMillis));
     } else if (needsValues(commit, outcome)) {
       sendValues(call, commit.submission, outcome, isFromLog);
     } else {
