@@ -12,6 +12,7 @@ from standby_cluster import print_line
 TABLE = "data"
 EXPIRY_SLACK_MILLIS = 1500
 IS_INSERT_ONLY = "INSERT_ONLY" in os.environ
+MAX_TIME_TO_LIVE_MILLIS = int(os.environ.get("MAX_TIME_TO_LIVE_MILLIS", 40000))
 Record = collections.namedtuple("Record", "tag size_bytes expiry_millis version")
 
 
@@ -168,7 +169,7 @@ class Worker:
 
     @staticmethod
     def create_record(expiry_share):
-        expiry_millis = get_millis() + random.randint(2000, 40000)
+        expiry_millis = get_millis() + random.randint(2000, MAX_TIME_TO_LIVE_MILLIS)
         return Record(
             "%012x" % random.getrandbits(48),
             1 << 20 if random.random() < 0.0002 else random.choice([12, 200, 600, 2000]),

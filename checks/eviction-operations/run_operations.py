@@ -1,16 +1,26 @@
 """Runs the operator's procedures on a cluster whose data exceeds its readers' memory, under a checked load."""
 
+import copy
 import http.client
 import json
 import os
 import random
 import shutil
 import signal
+import threading
 import time
 from pathlib import Path
 
+from feed_checker import FEED_NAME, check_feed
 from partition_model import TABLE, Model, get_millis
-from standby_cluster import ENVIRONMENT, Cluster, print_line, run_scenario
+from standby_cluster import (
+    ENVIRONMENT,
+    Cluster,
+    SetupError,
+    inject_faults,
+    print_line,
+    run_scenario,
+)
 
 STEPS = os.environ.get("STEPS", "erase,shards:2,readers,restore,shards:1,drop").split(",")
 METRICS = ("evicted_partitions", "reader_used_bytes", "restore_starts_total", "checkpoint_bytes")
@@ -29,15 +39,24 @@ class SmallCluster(Cluster):
     """Three nodes with all roles but the reader's, and separate readers."""
 
     def __init__(self, distribution, directory, base_port):
+        self.distributions = {}
         super().__init__(
             distribution,
             directory,
             base_port,
+            tolerance=get_setting("TOLERANCE", 1),
+            shard_count=get_setting("SHARD_COUNT", 1),
             gateway_count=0,
         )
-        for node_id in ("log-0", "log-1"):
+        for node_id in self.list_nodes("storage")[:2]:
             self.nodes[node_id]["roles"].append("gateway")
         self.write_config()
+
+    def start_node(self, node_id):
+        """A node in distributions runs another release than the commands."""
+        node_cluster = copy.copy(self)
+        node_cluster.distribution = self.distributions.get(node_id, self.distribution)
+        Cluster.start_node(node_cluster, node_id)
 
     def list_nodes(self, role):
         return [node_id for node_id, node in self.nodes.items() if role in node["roles"]]
@@ -72,7 +91,7 @@ class Scenario:
         self.distribution, self.directory, self.standby = distribution, directory, None
         first_distribution = Path(os.environ.get("OLD_DISTRIBUTION", distribution))
         self.cluster = SmallCluster(first_distribution, directory / "east", 7400).start_nodes()
-        self.errors = []
+        self.errors, self.feed_position, self.feed_millis = [], None, 0
         self.model = Model(
             lambda *arguments: self.cluster.post_json(*arguments),
             get_setting("SMALL_COUNT", 30000),
@@ -175,12 +194,87 @@ class Scenario:
             cluster.run_tool("reload", check=False)
 
     def run_upgrade(self, release="new"):
+        self.cluster.distributions = {}
         self.cluster.distribution = (
             self.distribution if release == "new" else Path(os.environ["OLD_DISTRIBUTION"])
         )
         for node_id in random.sample(list(self.cluster.nodes), len(self.cluster.nodes)):
             self.cluster.restart_node(node_id)
             time.sleep(3)
+
+    def run_mix(self, *node_ids):
+        """Runs node_ids on the new release, and the other nodes on the old one."""
+        cluster, old_distribution = self.cluster, Path(os.environ["OLD_DISTRIBUTION"])
+        for node_id in cluster.nodes:
+            distribution = self.distribution if node_id in node_ids else old_distribution
+            if distribution != cluster.distributions.get(node_id, cluster.distribution):
+                cluster.distributions[node_id] = distribution
+                cluster.restart_node(node_id)
+
+    def run_faults(self, seconds=30):
+        """Kills, stops and pauses nodes beside repeated checkpoints."""
+        stop_event = threading.Event()
+        thread = threading.Thread(target=inject_faults, args=(self.cluster, stop_event, 1))
+        thread.start()
+        deadline = time.monotonic() + int(seconds)
+        while time.monotonic() < deadline:
+            self.cluster.run_tool("checkpoint", "--timeout", 20, check=False)
+        stop_event.set()
+        thread.join()
+
+    def run_lag(self, paused_id, other_id):
+        """Pauses a reader until its files are deleted, and then lets it serve alone."""
+        process = self.cluster.processes[paused_id]
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        self.run_erase()
+        process.send_signal(signal.SIGCONT)
+        self.cluster.stop_node(other_id)
+        time.sleep(6)
+        if process.poll() is not None:
+            raise SetupError(f"node_id={paused_id} has exited with {process.poll()}")
+        self.cluster.start_nodes(should_bootstrap=False)
+
+    def run_pauses(self, count=10):
+        """As run_lag without restarts: the two readers of shard 0 are paused in turns."""
+        processes = [self.cluster.processes[f"reader-0-{index}"] for index in range(2)]
+        for index in range(int(count)):
+            processes[index % 2].send_signal(signal.SIGSTOP)
+            processes[1 - index % 2].send_signal(signal.SIGCONT)
+            time.sleep(random.uniform(1, 4))
+            if any(process.poll() is not None for process in processes):
+                raise SetupError("a reader has exited")
+            result = self.cluster.run_tool("checkpoint", "--timeout", 30, check=False)
+            self.report_progress(f"exit_code={result['exitCode']}")
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
+        self.cluster.wait_until_healthy()
+
+    def run_feed(self):
+        """The feed keeps the log, so a paused reader replays it instead of restoring."""
+        self.cluster.run_tool("feed", "create", FEED_NAME, "--table", TABLE)
+        reply = self.model.call_api("acknowledge-feed", {"feed": FEED_NAME, "position": "0"})[1]
+        self.feed_position, self.feed_millis = int(reply["position"]), get_millis()
+
+    def run_keys(self):
+        """Each deleted idempotency key must commit again, and each other one must not."""
+        model, prefix = self.model, "key-%08x-" % random.getrandbits(32)
+        bodies = [
+            {
+                "additions": [{"key": {"table": "payment", "partitionKey": prefix}, "delta": 1}],
+                "idempotencyKey": f"{prefix}{index % 2}-{index}",
+            }
+            for index in range(100)
+        ]
+        for body in bodies:
+            model.call_api("commit", body)
+        bound = {"throughPosition": model.call_api("position", {})[1]["position"]}
+        print_line(model.call_api("delete-idempotency-keys", bound | {"prefix": prefix + "0"}))
+        for body in bodies:
+            model.call_api("commit", body)
+        reply = model.call_api("read", {"counters": [bodies[0]["additions"][0]["key"]]})[1]
+        if int(reply["counters"][0]["value"]) != 150:
+            model.add_violation("the counter of the repeated keys is not 150", reply)
 
     def run_finalize(self):
         print_line(self.cluster.run_tool("upgrade", "finalize"))
@@ -240,10 +334,16 @@ def run_test(distribution, directory, is_control):
         time.sleep(4)
         try:
             getattr(scenario, "run_" + name)(*arguments)
+        except SetupError:
+            print_line(scenario.cluster.list_logged_errors()[:8])
+            raise
         finally:
             scenario.report_progress(step)
     model.stop_threads()
     scenario.run_export()
+    if scenario.feed_position is not None:
+        end_position = int(model.call_api("position", {})[1]["position"])
+        check_feed(model, scenario.feed_position, scenario.feed_millis, end_position)
     scenario.report_progress("end")
     for cluster in filter(None, (scenario.cluster, scenario.standby)):
         scenario.errors += cluster.list_logged_errors()

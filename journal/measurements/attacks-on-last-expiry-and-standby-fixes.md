@@ -1,6 +1,6 @@
 # Attacks on the last fixes of expiry and standbys
 
-An independent tester (a model) ran these on 09780a21, on eight shared cores. No run lost a commit. The scripts are not in the repository.
+An independent tester (a model) ran these on 09780a21, on eight shared cores. No run lost a commit. `checks/blind-writes` and `checks/standby-regions` have four of the scripts.
 
 | Check | Size | Result |
 |---|---|---|
