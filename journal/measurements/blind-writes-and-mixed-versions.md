@@ -9,6 +9,7 @@ An independent tester (a model) ran these on bba20973, on three overloaded cores
 | A paused reader replays writes whose files are deleted, and serves alone | 4 runs, 16 pauses, 11,587 commits, 360,679 records | Passed. No log line shows whether a base was lost, but the readers logged missing files. |
 | `checkpoint-revisions` with a pause and restarts of the log and the readers | 3,020 commits, 40,084 records | Passed |
 | `blind-writes`, and `standby-regions/evicting_primary.py` | One run of each script | Passed. 1,012 overwrites lacked the `DELETE` of an expiry under 200 ms before them (`feed-omits-expiry-delete`). |
+| `history`, seed 1201, with two shards, eviction and named feeds | 15,802 calls, 27 faults | No violation. 12 snapshots were refused before 33 s. |
 
 It found [blind-delete-reads-all-values](../../checks/reproductions/blind-delete-reads-all-values/README.md) and [blind-put-fails-with-old-snapshot](../../checks/reproductions/blind-put-fails-with-old-snapshot/README.md).
 
