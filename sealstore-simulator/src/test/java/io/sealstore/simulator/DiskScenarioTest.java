@@ -180,10 +180,14 @@ class DiskScenarioTest extends LoadedScenario {
   void reportsDamageBeforeItIsRead() {
     cluster.pollUntil("the cluster is fully replicated", cluster::isFullyReplicated);
 
-    replica.getDirectory().flipBitOnDevice(name -> name.endsWith(".log"));
-    cluster.runFor(Duration.ofMillis(300));
+    // A scan can happen to follow one fault at once.
+    for (int round = 0; round < 5; round++) {
+      replica.getDirectory().flipBitOnDevice(name -> name.endsWith(".log"));
+      cluster.runFor(Duration.ofMillis(300));
 
-    assertThat(cluster.isFullyReplicated()).isFalse();
+      assertThat(cluster.isFullyReplicated()).isFalse();
+      cluster.pollUntil("the cluster is fully replicated", cluster::isFullyReplicated);
+    }
   }
 
   @Test

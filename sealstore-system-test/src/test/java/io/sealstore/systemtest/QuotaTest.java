@@ -7,11 +7,15 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.SealstoreException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.tools.security.SettingsAdmin;
+import io.sealstore.transport.security.ClusterSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -240,6 +244,58 @@ class QuotaTest {
 
       cluster.runSubcommand("put", "click0", "a", "--value=b").assertFailure("QUOTA_EXCEEDED");
     }
+  }
+
+  @Test
+  void keepsQuotaAcrossRestartOfGatewayDuringOutageWithoutTls(@TempDir Path plainDirectory)
+      throws Exception {
+    try (var cluster = new ProcessCluster(plainDirectory, new LocalTopology(1, 0, 1, 0, 2, 1, 1))) {
+      CommandResult.runCommand(cluster.getStartArguments()).assertSuccess();
+      String config = "--config=" + cluster.getClusterFile();
+      CommandResult.runCommand("table", "quota", "click", "--bytes=1", config).assertSuccess();
+      Path storedFile =
+          plainDirectory.resolve(cluster.getNode("gateway-1").dataDirectory()).resolve("access");
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () -> Optional.of("file=" + storedFile).filter(_ -> !Files.exists(storedFile)));
+      int settingsShard = getShard(ClusterSettings.KEY);
+      cluster.killNode("reader-" + (settingsShard + 1));
+      cluster.killNode("gateway-1");
+      new LocalCluster(plainDirectory).launchNode("gateway-1");
+
+      try (SealstoreClient client = cluster.connectClient()) {
+        Key freeKey = findKeyOutsideShard("booking", settingsShard);
+        client.commitConditionally(
+            DEFAULT.withTimeout(ProcessCluster.TIMEOUT),
+            Map.of(),
+            writes -> writes.put(freeKey, VALUE));
+
+        Key limitedKey = findKeyOutsideShard("click", settingsShard);
+        assertThatThrownBy(
+                () -> client.commitConditionally(Map.of(), writes -> writes.put(limitedKey, VALUE)))
+            .isInstanceOf(SealstoreException.class);
+        assertThat(
+                client
+                    .runReadOnly(
+                        DEFAULT.withTimeout(ProcessCluster.TIMEOUT), tx -> tx.get(limitedKey))
+                    .value())
+            .isEmpty();
+      }
+    }
+  }
+
+  private static Key findKeyOutsideShard(String table, int shard) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> Key.of(table, "p" + index))
+        .filter(key -> getShard(key) != shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static int getShard(Key key) {
+    return BucketRange.ofShard(0, 2).contains(BucketRange.getBucket(key.getPartitionHash()))
+        ? 0
+        : 1;
   }
 
   private static void waitUntilResponse(String nodeId, String expectedText) throws Exception {

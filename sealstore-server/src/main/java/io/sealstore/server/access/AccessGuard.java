@@ -39,6 +39,7 @@ import io.sealstore.transport.security.MessageGuard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,8 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
     if (host.usesTls()) {
       storedRules.loadRules(this::applyRules);
       context.topologies().addListener(() -> host.disconnectIdentities(this::isLimitedFormerNode));
+    } else if (isGateway()) {
+      storedRules.loadRules(this::applyStoredQuotas);
     }
     if (host.usesTls() && isGateway()) {
       environment
@@ -216,9 +219,21 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
   private @Nullable Refusal checkTableQuotas(Peer sender, String name, Message message) {
     Refusal refusal =
         message instanceof CommitRequest commit ? tableQuotas.checkCommit(commit) : null;
-    return refusal == null || refusal.reason() != Refusal.Reason.QUOTA_EXCEEDED
-        ? refusal
-        : refuseExcess(sender, name, message, refusal.detail());
+    if (refusal == null || refusal.reason() != Refusal.Reason.QUOTA_EXCEEDED) {
+      return refusal;
+    }
+    // The quota or the drop may have ended since.
+    return knowsSettings
+        ? refuseExcess(sender, name, message, refusal.detail())
+        : new Refusal(
+            0, Refusal.Reason.UNAVAILABLE, "under the last known settings, " + refusal.detail());
+  }
+
+  /** Without TLS, a gateway serves before it knows the settings. */
+  private void applyStoredQuotas(ClusterSettings storedSettings) {
+    if (!knowsSettings) {
+      tableQuotas.setSettings(storedSettings);
+    }
   }
 
   private Refusal refuseExcess(Peer sender, String name, Message message, String detail) {
@@ -298,6 +313,10 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
   @Override
   public void confirmSettings() {
     if (host.usesTls()) {
+      // A confirmation awaits the file, and a drop must work on full disks.
+      storedRules.storeRules(new ClusterSettings(settings.rulesByName(), Map.of(), Set.of()));
+    } else if (isGateway()
+        && (storedRules.hasSettings() || !settings.equals(ClusterSettings.EMPTY))) {
       storedRules.storeRules(settings);
     }
   }

@@ -11,15 +11,13 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.LogRateLimiter;
 import io.sealstore.transport.security.ClusterSettings;
 import java.io.IOException;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the rules of the identities in a node's data directory, so that its revocations outlast a
+ * Keeps the settings in a node's data directory, so that its revocations and quotas outlast a
  * restart during an outage. The log has the original, so no failure of this file stops the node.
  */
 public final class StoredRules {
@@ -73,6 +71,11 @@ public final class StoredRules {
     return durableRules != null || !currentRules.equals(Rules.NONE);
   }
 
+  /** Returns whether the file has, or is about to get, any setting. */
+  boolean hasSettings() {
+    return !currentRules.settings().equals(ClusterSettings.EMPTY);
+  }
+
   boolean isDurable() {
     return currentRules.equals(durableRules);
   }
@@ -86,11 +89,7 @@ public final class StoredRules {
   /** The caller repeats this, which retries a failed write. */
   void storeRules(ClusterSettings settings) {
     Layout layout = context.layouts().getLayout();
-    var rules =
-        new Rules(
-            layout.logId(),
-            layout.getReplication().history().id(),
-            new ClusterSettings(settings.rulesByName(), Map.of(), Set.of()));
+    var rules = new Rules(layout.logId(), layout.getReplication().history().id(), settings);
     currentRules = rules;
     if (durableRules != null && !isWriting && !isDurable()) {
       isWriting = true;
