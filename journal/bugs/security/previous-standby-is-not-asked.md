@@ -8,7 +8,8 @@
 
 **Fix.** They also ask the previous standby, and name its nodes `previous-standby/ID`.
 The same mistake was in the exit code: `--erase` listed a spare that had not confirmed the trim, but exited with 0. It now exits with 3 for any listed node.
+And `retire-authorities` only warned if it could not read the layout, as without a valid `admin.pem` or after a timeout, and then cut off any standby. It now also tries the identities `read-only` and `monitor`, and refuses without a layout unless no node runs.
 
 **Cost.** Step 3 of a rotation refuses while the previous standby is down, until `standby start` has finished. `--erase` exits with 3 while a spare is down.
 
-**Tests.** `SecureStandbyTest.rotationAndErasureAwaitPreviousStandby`, and `CheckpointFilesTest.confirmsNoErasureWhileSpareIsDown`.
+**Tests.** `SecureStandbyTest.rotationAndErasureAwaitPreviousStandby` and `rotationKeepsStandbyAndErasureAwaitsIt`, and `CheckpointFilesTest.confirmsNoErasureWhileSpareIsDown`.

@@ -9,6 +9,6 @@
 **Fix.** `add-authority --authority-of` adds the authority of the other cluster. `renew` refuses while a node of either cluster does not trust the signer, and `retire-authorities` while one has a certificate of another.
 Both read that from the TLS handshake, and wait 5 s for a reload. They name the nodes that do not answer, but continue, because a cluster with expired certificates cannot start. Only step 3 refuses if no node of the other cluster answers.
 
-**Cost.** One failed handshake at each node for each step. Finding the peer needs a usable `admin.pem`; without one, the command warns.
+**Cost.** One failed handshake at each node for each step. Finding the peer [needs a usable identity](previous-standby-is-not-asked.md).
 
 **Test.** `SecureStandbyTest.rotationKeepsStandbyAndErasureAwaitsIt`.

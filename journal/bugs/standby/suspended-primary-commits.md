@@ -3,6 +3,7 @@
 **Reports.** A part of forced-failover-two-primaries. An independent tester (a model) [rejected the argument](../../measurements/fixes-of-restores-and-roles.md) that no fix is possible.
 
 **Symptom.** The machines of a primary were suspended during a forced failover. They resumed behind a cut link, and committed.
+On real processes, with `SIGSTOP` and a preloaded library that then set the monotonic clock back, 5 of 5 commits succeeded before the fix, and none after it.
 
 **Cause.** `RoleLease` read only the monotonic clock, which Linux stops during a suspension. The checks of `standby stop` and `standby promote` against their own suspension did the same.
 

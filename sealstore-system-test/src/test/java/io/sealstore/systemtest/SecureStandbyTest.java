@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -86,6 +87,7 @@ class SecureStandbyTest {
     west.runCommand("credentials add-authority --authority-of=" + getFile(east)).assertSuccess();
     east.runCommand("credentials renew").assertSuccess();
     east.runCommand("credentials retire-authorities").assertFailure("peer/storage-1");
+    assertRetirementFindsStandbyWithoutAdmin();
     west.runCommand("credentials renew").assertSuccess();
     east.runCommand("credentials retire-authorities").assertSuccess();
     west.runCommand("credentials retire-authorities").assertSuccess();
@@ -133,6 +135,19 @@ class SecureStandbyTest {
       east.runCommand("credentials renew").assertSuccess();
       north.runCommand("credentials renew").assertSuccess();
       east.runCommand("credentials retire-authorities").assertFailure("previous standby answers");
+    }
+  }
+
+  private void assertRetirementFindsStandbyWithoutAdmin() throws Exception {
+    Path credentials = getFile(east).resolveSibling("credentials");
+    Files.move(credentials.resolve("admin.pem"), directory.resolve("admin.pem"));
+    east.runCommand("credentials retire-authorities").assertFailure("peer/storage-1");
+    Files.move(credentials.resolve("read-only.pem"), directory.resolve("read-only.pem"));
+    east.runCommand("credentials retire-authorities").assertFailure("issue monitor");
+    east.runCommand("credentials issue monitor --access=monitor").assertSuccess();
+    east.runCommand("credentials retire-authorities").assertFailure("peer/storage-1");
+    for (String name : new String[] {"admin.pem", "read-only.pem"}) {
+      Files.move(directory.resolve(name), credentials.resolve(name));
     }
   }
 

@@ -135,7 +135,9 @@ public final class AuthorityRotation {
   /** A cluster whose certificates have expired cannot start, so it need not answer at all. */
   private void waitForNodes(Predicate<NodeTrust> isReady, boolean isRetirement, String problem)
       throws IOException, InterruptedException {
-    List<NodeAddress> nodes = listNodesOfPair();
+    Optional<List<NodeAddress>> peerNodes = fetchPeerNodes();
+    List<NodeAddress> nodes = new ArrayList<>(config.listAddresses());
+    peerNodes.ifPresent(nodes::addAll);
     Map<String, NodeTrust> trustsById = fetchTrusts(nodes);
     List<String> silentIds = listSilentIds(nodes, trustsById);
     if (isRetirement && isClusterSilent(PEER_PREFIX, nodes, trustsById)) {
@@ -152,6 +154,11 @@ public final class AuthorityRotation {
       throw new IOException(
           "nodes=%s do not answer, and may lack the previous step; start them, or remove them from their cluster"
               .formatted(silentIds));
+    }
+    if (isRetirement && peerNodes.isEmpty() && !trustsById.isEmpty()) {
+      throw new IOException(
+          "no layout server has said whether there is a standby, which this step could cut off;"
+              + " repeat it, if necessary after 'sealstore credentials issue monitor --access monitor'");
     }
     Polling.waitUntil(
         RELOAD_TIMEOUT,
@@ -193,24 +200,30 @@ public final class AuthorityRotation {
             .toList();
   }
 
-  private List<NodeAddress> listNodesOfPair() {
-    List<NodeAddress> nodes = new ArrayList<>(config.listAddresses());
-    try (var admin =
-        new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString()))) {
-      Layout layout = admin.fetchLayout();
-      try (PeerCluster peer = admin.connectPeer(layout);
-          PeerCluster previousStandby = admin.connectPreviousStandby(layout)) {
-        nodes.addAll(listPeerNodes(peer, PEER_PREFIX));
-        nodes.addAll(listPeerNodes(previousStandby, PeerCluster.PREVIOUS_NODE_ID_PREFIX));
+  /** Returns the nodes of all standbys or of the primary, or empty if no layout is available. */
+  private Optional<List<NodeAddress>> fetchPeerNodes() {
+    List<String> failures = new ArrayList<>();
+    // A rotation often follows the revocation of one of these.
+    for (Access identity : List.of(Access.ADMIN, Access.READ_ONLY, Access.MONITOR)) {
+      try (var admin =
+          new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(identity.toString()))) {
+        Layout layout = admin.fetchLayout();
+        try (PeerCluster peer = admin.connectPeer(layout);
+            PeerCluster previousStandby = admin.connectPreviousStandby(layout)) {
+          List<NodeAddress> nodes = new ArrayList<>(listPeerNodes(peer, PEER_PREFIX));
+          nodes.addAll(listPeerNodes(previousStandby, PeerCluster.PREVIOUS_NODE_ID_PREFIX));
+          return Optional.of(nodes);
+        }
+      } catch (IOException
+          | UncheckedIOException
+          | CompletionException
+          | IllegalArgumentException e) {
+        failures.add(e.getMessage());
       }
-    } catch (IOException
-        | UncheckedIOException
-        | CompletionException
-        | IllegalArgumentException e) {
-      warningHandler.accept(
-          "Warning: cannot ask as identity=admin whether there is a standby: " + e.getMessage());
     }
-    return nodes;
+    warningHandler.accept(
+        "Warning: cannot ask as identity=admin whether there is a standby: " + failures.getFirst());
+    return Optional.empty();
   }
 
   /** Omits the nodes that do not answer. */
