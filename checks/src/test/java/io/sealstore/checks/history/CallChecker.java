@@ -118,7 +118,7 @@ final class CallChecker {
         for (History.Row row : read.rows()) {
           if (row.version() != Model.OWN_VERSION && isOverdue(row, call)) {
             checker.report(
-                (isFinal || hasBarrier ? "" : "NOTE_")
+                ((isFinal || hasBarrier) && !isKeptAtPosition(call, read, row) ? "" : "NOTE_")
                     + (call.snapshotPosition == 0
                         ? "EXPIRED_RECORD_READ"
                         : "EXPIRED_RECORD_READ_AT_POSITION"),
@@ -137,6 +137,18 @@ final class CallChecker {
         checker.report("EXPIRED_RECORD_IN_FAILURE", row + " " + call);
       }
     }
+  }
+
+  /**
+   * Returns whether this is the open bug expired-record-readable: a read with atPosition, at which
+   * full disks kept the record, or a pin did although log time had reached its expiry.
+   */
+  private boolean isKeptAtPosition(History.Call call, History.Read read, History.Row row) {
+    long pinMillis = checker.logTimes.getPinMillis(read.getPartition(), row);
+    return call.snapshotPosition != 0
+        && (Main.OPTIONS.containsKey("disk")
+            || (row.expiryMillis() + 1002 + pinMillis >= call.startMillis
+                && checker.logTimes.getLowerBound(call.snapshotPosition) >= row.expiryMillis()));
   }
 
   private static boolean isOverdue(History.Row row, History.Call call) {
