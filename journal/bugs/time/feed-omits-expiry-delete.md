@@ -18,7 +18,7 @@ The read now ignores overdue records, and omits the keys of scans. The test is `
 
 **A second one,** found by another: while one shard had no reader, blind puts into it were refused if a record of another shard was due. They now commit without the purge (`commitsBlindPutsWhileOneShardHasNoReader`).
 
-**What remains.** The record expires, or is written and expires, between the gateway's check and the commit. Or the gateway has no report that names the table: the shard's readers are down or loading, the table's first expiring record is newer than their report, or the cluster version is below 6.
+**What remains.** The record expires, or is written and expires, between the gateway's check and the commit. Or the check is [refused or takes over 1 s](blind-delete-reads-all-values.md). Or the gateway has no report that names the table: the shard's readers are down or loading, the table's first expiring record is newer than their report, or the cluster version is below 6.
 
 | Way to close it | Why not |
 |---|---|

@@ -3,6 +3,7 @@ package io.sealstore.simulator;
 import static io.sealstore.client.TransactionOptions.DEFAULT;
 import static io.sealstore.simulator.ExpiryFaults.holdPurges;
 import static io.sealstore.simulator.ExpiryFaults.holdTicksAndPurges;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -19,12 +20,15 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.SimulatedProcess;
+import io.sealstore.simulator.runtime.Transmission;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,6 +41,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -127,6 +132,65 @@ class GatewayExpiryScenarioTest {
       var commit = client.commitConditionally(DEFAULT, List.of(), writes -> writes.put(key, VALUE));
       assertThat(cluster.waitForResult(commit).position().value()).isPositive();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 2000})
+  void commitsBlindDeleteWhoseKeyIsReadSlowly(int timeoutMillis) {
+    holdPurges(cluster);
+    putHold();
+    cluster.runFor(DELAY);
+    MessageRule reads = holdReadsOfHold();
+
+    cluster.waitForResult(
+        client.commitConditionally(
+            DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis)),
+            List.of(),
+            writes -> writes.delete(HOLD)));
+
+    // The late reply must cause no further append.
+    cluster.runFor(DELAY);
+    long endOffset = cluster.getLogOracle().getEndOffset();
+    reads.releaseMessages();
+    cluster.runFor(DELAY);
+    assertThat(cluster.getLogOracle().getEndOffset()).isEqualTo(endOffset);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SNAPSHOT_TOO_OLD", "OVERLOADED"})
+  void commitsBlindPutWhoseReadsAreRefused(Refusal.Reason reason) {
+    holdPurges(cluster);
+    putHold();
+    cluster.runFor(DELAY);
+    MessageRule reads = holdReadsOfHold();
+
+    var put =
+        client.commitConditionally(
+            DEFAULT.withTimeout(DELAY), List.of(), writes -> writes.put(HOLD, VALUE));
+    refuseReads(reads, reason, /* count= */ Integer.MAX_VALUE, put);
+
+    assertThat(cluster.waitForResult(put).retries()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsExpiryBeforeOverwriteWhoseCheckLosesItsSnapshot(boolean isBlind) {
+    holdPurges(cluster);
+    Position start = putHold();
+    cluster.runFor(DELAY);
+    MessageRule reads = holdReadsOfHold();
+
+    var put =
+        client.commitConditionally(
+            DEFAULT.withMaxAttemptCount(1),
+            isBlind ? List.of() : List.of(Precondition.ofAbsence(HOLD)),
+            writes -> writes.put(HOLD, VALUE));
+    // The gateway asks both replicas of the shard.
+    refuseReads(reads, Refusal.Reason.SNAPSHOT_TOO_OLD, /* count= */ 2, put);
+    reads.dropMessages();
+    cluster.waitForResult(put);
+
+    assertThat(listChanges(start)).map(Change::isExpired).containsExactly(true, false);
   }
 
   @Test
@@ -409,6 +473,34 @@ class GatewayExpiryScenarioTest {
         .anyMatch(message ->
             message instanceof Refusal refusal
                 && refusal.reason() == Refusal.Reason.INVALID_REQUEST);
+  }
+
+  private MessageRule holdReadsOfHold() {
+    return cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.message() instanceof ShardRead read && read.request().keys().contains(HOLD));
+  }
+
+  /** Answers {@code count} held reads for their readers, or fewer if {@code commit} ends first. */
+  private void refuseReads(
+      MessageRule reads, Refusal.Reason reason, int count, CompletableFuture<?> commit) {
+    for (int index = 0; index < count; index++) {
+      int refusedCount = index;
+      cluster.waitUntil(
+          () -> commit.isDone() || reads.getHeldMessages().size() > refusedCount,
+          DEFAULT.timeout());
+      if (commit.isDone()) {
+        return;
+      }
+      Transmission sent = reads.getHeldMessages().get(index);
+      var refusal = new Refusal(((ShardRead) sent.message()).request().requestId(), reason, "");
+      SimulatedProcess gateway =
+          requireNonNull(cluster.getNode(sent.senderId()).getHost().findProcess());
+      Environment environment = gateway.getEnvironment();
+      gateway.runEvent(
+          () -> environment.deliverMessage(environment.getPeer(sent.receiverId()), refusal));
+    }
   }
 
   private Position putHold() {

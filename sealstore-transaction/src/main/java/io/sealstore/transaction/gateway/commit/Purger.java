@@ -1,7 +1,9 @@
 package io.sealstore.transaction.gateway.commit;
 
 import io.sealstore.Key;
+import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -28,7 +30,9 @@ import io.sealstore.transaction.gateway.read.ReadContext;
 import io.sealstore.transaction.gateway.read.ReadRouter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -42,8 +46,17 @@ final class Purger {
   private static final int MAX_CHECKED_RANGE_COUNT = 16;
   private static final long MAX_TICK_WAIT_NANOS = Timing.MAX_LAG_NANOS / 4;
 
+  /** The reads of a blind write's keys can load and return gigabytes. */
+  private static final long MAX_BLIND_CHECK_NANOS = Timing.MAX_LAG_NANOS;
+
   /** With this passed time no record is overdue, so a commit never waits for its own pin. */
   private static final long PAST_MILLIS = 1;
+
+  private static final Refusal PURGE_FAILURE =
+      new Refusal(
+          0,
+          Refusal.Reason.UNAVAILABLE,
+          "the expired records that the commit overwrites could not be purged");
 
   private final Environment environment;
   private final AdmissionControl admission;
@@ -51,6 +64,10 @@ final class Purger {
   private final ReadContext reads;
   private final ReadRouter router;
   private final OwnRecords ownRecords;
+  private final OnDemandTimer timeoutTimer;
+
+  /** The checks of blind writes that await a read or a tick. */
+  private final Set<Overwrite> waitingChecks = new LinkedHashSet<>();
 
   Purger(
       ReadContext reads,
@@ -64,12 +81,14 @@ final class Purger {
     this.diskPressure = diskPressure;
     this.router = router;
     this.ownRecords = ownRecords;
+    this.timeoutTimer = new OnDemandTimer(environment, this::endOverdueChecks);
     environment.addMessageHandler(PurgeRequest.class, this::handlePurgeRequest);
   }
 
   /**
    * Purges the expired records that {@code record} would overwrite, and then runs {@code onEnd}. If
-   * that fails, it refuses {@code call}, because the feed would never report the expiry.
+   * that fails, it refuses {@code call}, because the feed would never report the expiry. Blind
+   * writes continue if their keys cannot be read in time.
    *
    * @param hasReadUnpurgedRecord whether its reads have met one. Otherwise only blind writes can.
    */
@@ -138,6 +157,13 @@ final class Purger {
     }
   }
 
+  private void endOverdueChecks() {
+    waitingChecks.stream().filter(Overwrite::isOverdue).toList().forEach(Overwrite::endCheck);
+    if (!waitingChecks.isEmpty()) {
+      timeoutTimer.arm(Timing.POLL_INTERVAL_NANOS);
+    }
+  }
+
   private void appendPurge(ClientCall call, long snapshot, List<Key> keys) {
     ownRecords.appendMaintenance(call, id -> TransactionRecord.ofPurge(id, snapshot, keys));
   }
@@ -151,7 +177,9 @@ final class Purger {
     /** False for blind writes, which commit while their shard has no reader. */
     private final boolean needsReader;
 
+    private final long startNanos = environment.getNanoTime();
     private int attemptCount;
+    private boolean hasEnded;
 
     /** The commit's own stamp would expire records through this time. It is 0 after a tick. */
     private long tickMillis;
@@ -165,7 +193,25 @@ final class Purger {
       this.onEnd = onEnd;
     }
 
+    /** The check also leaves the commit half of the time until its deadline. */
+    boolean isOverdue() {
+      long nowNanos = environment.getNanoTime();
+      long elapsedNanos = nowNanos - startNanos;
+      return elapsedNanos >= MAX_BLIND_CHECK_NANOS || call.isAbandoned(nowNanos + elapsedNanos);
+    }
+
+    /** Continues the commit. Later replies are ignored. */
+    void endCheck() {
+      hasEnded = true;
+      waitingChecks.remove(this);
+      onEnd.run();
+    }
+
     void readKeys(List<Key> keys, long snapshot, long conflictPosition) {
+      if (!needsReader) {
+        waitingChecks.add(this);
+        timeoutTimer.arm(Timing.POLL_INTERVAL_NANOS);
+      }
       var selector =
           new SnapshotSelector(Mode.AT_LEAST, snapshot, conflictPosition)
               .withAttempt(PAST_MILLIS, Contention.NO_RESERVATION);
@@ -174,25 +220,36 @@ final class Purger {
           selector,
           keys,
           reply -> {
-            if (!needsReader
-                && reply instanceof Refusal refusal
-                && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
-              onEnd.run();
-            } else if (!(reply instanceof ReadReply read)) {
-              call.sendReply(reply);
-            } else if (needsTick(read.time())) {
-              awaitTick(keys, read.snapshot());
+            if (hasEnded) {
+              return;
+            }
+            if (reply instanceof ReadReply read) {
+              if (needsTick(read.time())) {
+                awaitTick(keys, read.snapshot());
+              } else {
+                purgeKeys(keys, read);
+              }
+            } else if (isSnapshotTooOld(reply) && ++attemptCount < MAX_ATTEMPT_COUNT) {
+              continueWithKeys(keys, snapshot, conflictPosition);
+            } else if (needsReader) {
+              call.sendReply(isSnapshotTooOld(reply) ? PURGE_FAILURE : reply);
             } else {
-              purgeKeys(keys, read);
+              endCheck();
             }
           });
+    }
+
+    /** That concerns the snapshot of the check, and must not become the outcome of the commit. */
+    private static boolean isSnapshotTooOld(ClientMessage reply) {
+      return reply instanceof Refusal refusal
+          && refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD;
     }
 
     /** The commit advances log time itself, so a late tick must not stop it. */
     private void awaitTick(List<Key> keys, long snapshot) {
       LongConsumer onEnd =
           newSnapshot -> {
-            if (tickMillis != 0) {
+            if (tickMillis != 0 && !hasEnded) {
               tickMillis = 0;
               readKeys(keys, newSnapshot, /* conflictPosition= */ 0);
             }
@@ -220,6 +277,7 @@ final class Purger {
         continueWithKeys(remainingKeys, read.snapshot(), /* conflictPosition= */ 0);
         return;
       }
+      waitingChecks.remove(this); // The commit must follow the purge.
       ClientCall step =
           call.createStep(reply -> {
             if (!(reply instanceof CommitReply purge)) {
@@ -230,19 +288,18 @@ final class Purger {
               remainingKeys.addAll(expiredKeys);
               continueWithKeys(remainingKeys, read.snapshot(), purge.outcome().position());
             } else {
-              call.sendReply(
-                  new Refusal(
-                      0,
-                      Refusal.Reason.UNAVAILABLE,
-                      "the expired records that the commit overwrites could not be purged"));
+              call.sendReply(PURGE_FAILURE);
             }
           });
       appendPurge(step, read.snapshot(), expiredKeys);
     }
 
     private void continueWithKeys(List<Key> keys, long snapshot, long conflictPosition) {
-      if (keys.isEmpty()) {
-        onEnd.run();
+      if (call.isAbandoned(environment.getNanoTime())) {
+        waitingChecks.remove(this);
+        call.dropCommit();
+      } else if (keys.isEmpty()) {
+        endCheck();
       } else {
         readKeys(keys, snapshot, conflictPosition);
       }
