@@ -12,12 +12,12 @@
 | `DiskScenarioTest` | Its wait is bounded, and a new case has purges due. |
 | `RegressionScenarioTest` | A new case has the checkpoint. All shards now share the tables, so that reader must send no trim at all. |
 | `CheckpointFilesTest` | The removal of a stripe runs with default and with equal capacities. |
-| `RandomRunTest` | Not restored. Some seeds restarted a restore with one schedule, and none of 300 with the next two. It needs a fault of its own, and `ReaderScenarioTest` has the case. |
+| `RandomRunTest` | Restored with [a fault of its own](coverage-depends-on-schedule.md). |
 | `FullDiskTest` | Its repeats have a deadline, and a new case exhausts the inodes of a real file system. Quotas are still only simulated. |
-| `ConformanceTest` | Not restored: its model has no time. `LogTimeReplayTest` loads log time and pins from a checkpoint, and catches the mutants `checkpoint-omits-time` and `checkpoint-omits-pins`. |
+| `ConformanceTest` | Its model has no time. Instead, `CheckpointTimeOracle` decodes every checkpoint of `RandomRunTest`, and compares its log time and pins with `TimeModel`. 63 of the 300 seeds have a pin in a checkpoint. |
 | `RecoveryTest` | Not reverted. It reads 10 KB above the former limit, because the progress files are read in whole blocks. |
 | `AppendWindowTest` | Not reverted. It follows the documented [latency target](../../decisions/one-latency-target.md), and `slow-syncs-pass-for-saturation` is open. |
 | `power-loss-check` | Not reverted. The 60 s limit only the start of the nodes; the refusal has the same deadline as before. |
 | Python's validation cases | A transaction now reads one snapshot, so a function without writes no longer runs again after a later write. `test_validation.py` has the cases without a successor: an outdated last read, also of 20,000; a record that moves around 21,000 reads; an invalid write; and a function without reads. The trust in an absent key after a restore moved to the gateway, and is in `RepeatTest`. |
 | `RebuiltClusterTest` | Its rewrite in d6669e2b had lost the client that knows only addresses. Both cases are back, with and without a log. |
-| `GatewayProbeTest` and five cases of `FailoverTest`; `JoinedIdOracle`, the upgrade scenarios, six models and 24 mutants | They ended with their mechanisms. No comparison with their successors was made. |
+| `GatewayProbeTest` and five cases of `FailoverTest`; `JoinedIdOracle`, the upgrade scenarios, six models and 24 mutants | They ended with their mechanisms, and are [compared with their successors](removed-tests-0.4.0.md). |

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.protocol.Role;
 import io.sealstore.simulator.fault.FaultInjector;
 import io.sealstore.simulator.fault.LastingFaults;
+import io.sealstore.simulator.fault.ReaderFaults;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.ValueFormat;
@@ -21,6 +22,8 @@ public final class RandomRun {
   private static final double FORMER_LOG_RATE = 0.1;
   private static final double LASTING_FAULT_RATE = 0.3;
   private static final int NAMED_FEED_PERIOD = 4;
+  private static final int OVERTAKEN_RESTORE_PERIOD = 10;
+  private static final int COUNTER_LIMIT_PERIOD = 21;
   private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
 
   private static final long FILE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -116,6 +119,24 @@ public final class RandomRun {
     }
     if (!exceedsTolerance && cluster.getLayout().tolerance() > 0) {
       mountFormerDisk(cluster, simulation.drawElement(cluster.getNodes(Role.STORAGE)));
+    }
+    if (!exceedsTolerance && simulation.getSeed() % OVERTAKEN_RESTORE_PERIOD == 0) {
+      overtakeRestore(cluster, workload);
+    }
+    if (!exceedsTolerance && simulation.getSeed() % COUNTER_LIMIT_PERIOD == 0) {
+      workload.resumeOperations();
+      new ReaderFaults(cluster).exceedCounterLimit();
+      checkHealing(cluster, workload);
+    }
+  }
+
+  private static void overtakeRestore(SimulatedCluster cluster, Workload workload) {
+    var faults = new ReaderFaults(cluster);
+    List<SimulatedNode> readers = faults.listRestoreCandidates();
+    if (!readers.isEmpty()) {
+      workload.resumeOperations();
+      faults.overtakeRestore(cluster.getSimulation().drawElement(readers));
+      checkHealing(cluster, workload);
     }
   }
 

@@ -16,6 +16,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.server.GracefulStop;
 import io.sealstore.server.NodeRoles;
+import io.sealstore.server.NodeSettings;
 import io.sealstore.server.identity.AbandonedLog;
 import io.sealstore.server.identity.FormerLogException;
 import io.sealstore.simulator.disk.InjectedDiskFault;
@@ -25,6 +26,7 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -143,7 +145,9 @@ public final class SimulatedNode {
       return;
     }
     generation++;
-    hasHadMemoryLimit |= spec.settings().reader().memoryLimitBytes() != Long.MAX_VALUE;
+    ReaderSettings reader = spec.settings().reader();
+    hasHadMemoryLimit |=
+        Math.min(reader.memoryLimitBytes(), reader.counterLimitBytes()) != Long.MAX_VALUE;
     SimulatedProcess process = host.startProcess(this::handleFailure);
     process.getEnvironment().setVersions(versions);
     var started = NodeContext.create(process.getEnvironment(), spec.topology());
@@ -180,6 +184,16 @@ public final class SimulatedNode {
   public void restartWithMemoryLimit(long limitBytes) {
     kill();
     spec = spec.withSettings(spec.settings().withReaderMemoryLimit(limitBytes));
+    start();
+  }
+
+  /** Restarts the process with another limit for the counters of its reader. */
+  public void restartWithCounterLimit(long limitBytes) {
+    kill();
+    NodeSettings base = spec.settings();
+    ReaderSettings reader = base.reader().withCounterLimit(limitBytes);
+    spec =
+        spec.withSettings(new NodeSettings(base.layout(), base.storage(), reader, base.gateway()));
     start();
   }
 

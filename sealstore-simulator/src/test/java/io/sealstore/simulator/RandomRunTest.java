@@ -42,6 +42,7 @@ class RandomRunTest {
           "node_left_former_logs",
           "node_refused_foreign_disks",
           "node_refused_former_disks",
+          "oracle_checkpoint_pins",
           "oracle_expired_read_aborts",
           "oracle_past_deadline_aborts",
           "oracle_pins",
@@ -56,6 +57,7 @@ class RandomRunTest {
           "replay_memory_full_total",
           "replay_snapshot_too_old_total",
           "replay_unknown_total",
+          "restore_restarts_total",
           "restore_starts_total",
           "sequencer_holes_total",
           "storage_backlog_seals_total",
@@ -83,7 +85,7 @@ class RandomRunTest {
     var coverage = new Coverage();
     LongStream.rangeClosed(1, SEED_COUNT)
         .parallel()
-        .forEach(seed -> coverage.addRun(RandomRun.runSeed(seed).getPathCounts()));
+        .forEach(seed -> coverage.addRun(runWithCheckpointOracle(seed).getPathCounts()));
 
     List<String> expectedPaths = new ArrayList<>(RARE_PATHS);
     for (FaultKind kind : FaultKind.values()) {
@@ -114,5 +116,14 @@ class RandomRunTest {
 
     assertThat(lineCount[0]).isPositive();
     assertThat(traced.getTraceHash()).isEqualTo(RandomRun.runSeed(1).getTraceHash());
+  }
+
+  private static Simulation runWithCheckpointOracle(long seed) {
+    List<CheckpointTimeOracle> oracles = new ArrayList<>();
+    Simulation simulation =
+        RandomRun.runSeed(
+            new Simulation(seed), cluster -> oracles.add(new CheckpointTimeOracle(cluster)));
+    oracles.getFirst().checkCheckpoints();
+    return simulation;
   }
 }

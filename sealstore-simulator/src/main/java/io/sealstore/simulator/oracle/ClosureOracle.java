@@ -8,7 +8,6 @@ import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.FeedKeys;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
-import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -97,8 +96,8 @@ final class ClosureOracle {
   /** A gateway that closes a key reads and writes its record, or only tests its deadline. */
   @Nullable Match findMatch(RecordView record, long position) {
     List<Mutation> writes = loggedWrites.listInternalWrites(position);
-    // A closure that replaces an expired record also deletes the marker.
-    boolean hasMarker = writes.size() == 2 && KeyRemovals.isMarker(writes.getLast().key());
+    // A closure that replaces an expired record also deletes the marker: see MarkerOracle.
+    boolean hasMarker = writes.size() == 2 && MarkerOracle.isMarker(writes.getLast());
     if (writes.size() != (hasMarker ? 2 : 1) || !loggedWrites.hasOnlyInternalWrites(position)) {
       return null;
     }

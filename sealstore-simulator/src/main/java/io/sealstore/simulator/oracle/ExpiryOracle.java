@@ -108,6 +108,7 @@ public final class ExpiryOracle {
 
   /** Must follow the records of the entry at {@code offset}. */
   void checkReplayedTime(LogTime replayed, long offset) {
+    time.finishEntry(offset);
     Set<Long> pinIds = replayed.pins().stream().map(Pin::id).collect(toSet());
     EXPIRY.check(
         replayed.millis() == time.getMillis() && pinIds.equals(time.getPinIds()),

@@ -3,6 +3,7 @@ package io.sealstore.simulator.oracle;
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.ReadSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -26,6 +27,8 @@ public final class TimeModel {
   private final SequencedMap<Long, Pin> pinsById = new LinkedHashMap<>();
   private final NavigableMap<Long, Long> millisBeforeResets = new TreeMap<>();
   private final NavigableMap<Long, Long> millisEndedByResets = new TreeMap<>();
+  private final NavigableMap<Long, List<Long>> pinIdsByOffset =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, List.of()));
   private long millis;
 
   /** Returns the log time at the end of the log. */
@@ -50,6 +53,15 @@ public final class TimeModel {
   /** Returns the position of the last reset, or 0. */
   public long getResetPosition() {
     return millisBeforeResets.isEmpty() ? 0 : millisBeforeResets.lastKey();
+  }
+
+  /** Returns the pins that last after the entry at {@code offset}, oldest first. */
+  public List<Long> listPinIds(long offset) {
+    return Objects.requireNonNull(pinIdsByOffset.floorEntry(offset)).getValue();
+  }
+
+  void finishEntry(long offset) {
+    pinIdsByOffset.put(offset, List.copyOf(pinsById.keySet()));
   }
 
   void applyStamp(long stampMillis, long position) {

@@ -13,7 +13,6 @@ import io.sealstore.protocol.message.ClientMessage.FeedAcknowledgementRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
-import io.sealstore.protocol.transaction.KeyRemovals;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -66,6 +65,7 @@ public final class VerdictOracle {
   private final Map<Long, Long> digestsByOffset = new HashMap<>();
   private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
 
+  private final MarkerOracle markers = new MarkerOracle(model);
   private final PartOracle parts;
   private final RetentionOracle retention;
   private long restoreBasePosition;
@@ -258,7 +258,9 @@ public final class VerdictOracle {
     EXACTLY_ONCE.check(outcome.position() == position, "%s is not at %s", outcome, position);
     if (request != null) {
       checkReads(request, record, position);
-      applyCommit(addInternalWrites(request.transaction(), position), position);
+      boolean isClosure =
+          !requests.containsKey(record.getId()) && !request.transaction().mutations().isEmpty();
+      applyCommit(addInternalWrites(request.transaction(), position), isClosure, position);
     } else if (!record.isPin()) {
       SERIALIZABILITY.check(
           record.isPurge()
@@ -267,7 +269,7 @@ public final class VerdictOracle {
           "no client has sent %s",
           record.getId());
       var empty = TransactionRecord.ofCancellation(record.getId(), record.getSnapshot());
-      applyCommit(addInternalWrites(empty, position), position);
+      applyCommit(addInternalWrites(empty, position), /* isClosure= */ false, position);
     }
   }
 
@@ -356,10 +358,10 @@ public final class VerdictOracle {
         sent.counterUpdates());
   }
 
-  /** The marker of {@link KeyRemovals} is never a record, and no client has asked for it. */
+  /** A marker, which {@link MarkerOracle} has checked, is never a record. */
   private static TransactionRecord removeMarker(TransactionRecord record) {
     List<Mutation> mutations = new ArrayList<>(record.mutations());
-    if (!mutations.removeIf(mutation -> KeyRemovals.isMarker(mutation.key()))) {
+    if (!mutations.removeIf(MarkerOracle::isMarker)) {
       return record;
     }
     return new TransactionRecord(
@@ -371,7 +373,8 @@ public final class VerdictOracle {
         record.counterUpdates());
   }
 
-  private void applyCommit(TransactionRecord transaction, long position) {
+  private void applyCommit(TransactionRecord transaction, boolean isClosure, long position) {
+    markers.checkMarkers(transaction, isClosure, position);
     lastCommitPosition = position;
     restoreBasePosition =
         Math.max(restoreBasePosition, -findFenceDelta(transaction.counterUpdates()).orElse(0));
