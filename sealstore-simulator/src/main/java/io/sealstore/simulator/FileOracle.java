@@ -5,6 +5,7 @@ import static io.sealstore.simulator.runtime.Property.LIVE_FILES;
 import io.sealstore.log.storage.file.PagedFile;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.FileHash;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LiveFiles;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.message.FileMessage;
@@ -14,6 +15,9 @@ import io.sealstore.protocol.message.FileMessage.ReadFile;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Transmission;
+import io.sealstore.transaction.checkpoint.CheckpointEntries;
+import io.sealstore.transaction.file.CheckpointFile;
+import io.sealstore.transaction.format.EntryKind;
 import java.security.MessageDigest;
 import java.util.HashSet;
 import java.util.List;
@@ -98,7 +102,11 @@ public final class FileOracle {
                   .allMatch(file ->
                       liveFiles.files().contains(file)
                           || (file.uploadOffset() >= liveFiles.minUploadOffset()
-                              && !replacedFiles.contains(file))),
+                              && (!replacedFiles.contains(file)
+                                  || hasNewWriter(
+                                      file,
+                                      listNamedFiles(anchorOffset),
+                                      listNamedFiles(offset))))),
           "%s lists an obsolete file of %s",
           files,
           liveFiles);
@@ -108,6 +116,27 @@ public final class FileOracle {
       anchorOffset = offset;
       liveFiles = files;
     }
+  }
+
+  /**
+   * Returns whether only the later manifests name {@code file} as the layer of some buckets. The
+   * empty layers of different slices with one start offset are the same stored file.
+   */
+  static boolean hasNewWriter(
+      StoredFile file, Set<CheckpointFile> earlierFiles, Set<CheckpointFile> allFiles) {
+    return allFiles.stream()
+        .anyMatch(named -> named.stored().equals(file) && !earlierFiles.contains(named));
+  }
+
+  private Set<CheckpointFile> listNamedFiles(long lastOffset) {
+    Set<CheckpointFile> files = new HashSet<>();
+    for (long offset = Layout.FIRST_OFFSET; offset <= lastOffset; offset++) {
+      byte[] entry = cluster.getLogOracle().getDecision(offset).entry();
+      if (entry != null && EntryKind.of(entry) == EntryKind.FILE_MANIFEST) {
+        files.addAll(CheckpointEntries.decodeManifest(entry).files());
+      }
+    }
+    return files;
   }
 
   private boolean canRead(SimulatedNode node, StoredFile file) {
