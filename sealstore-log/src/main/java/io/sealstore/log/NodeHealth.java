@@ -133,6 +133,9 @@ public final class NodeHealth {
   /** Reader or storage: whether the node's polls for releases get no answer. */
   public boolean isSequencerSilent;
 
+  /** Storage: whether its disk is slow, and has recently completed a write. */
+  public BooleanSupplier isStorageDiskSlowButWorking = () -> false;
+
   /** Storage: whether its writes keep taking longer than a replica may lag. */
   public BooleanSupplier isStorageDiskSlow = () -> false;
 

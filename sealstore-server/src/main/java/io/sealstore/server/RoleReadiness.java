@@ -44,7 +44,7 @@ final class RoleReadiness {
   private static boolean isLayoutServerReady(Layout layout, Member self, NodeHealth health) {
     return health.storedEpoch >= 0
         && !health.isLayoutDiskFull
-        && !health.isDiskStalled()
+        && isDiskWorking(layout, self, health)
         && layout.layoutServers().hasNode(self.nodeId()) == layout.layoutServers().isNamed(self);
   }
 
@@ -59,7 +59,13 @@ final class RoleReadiness {
             && health.missedWatermark <= health.durableEndOffset;
     return health.isStorageReady
         && !health.isDiskFull
-        && !health.isDiskStalled()
+        && isDiskWorking(layout, self, health)
         && (isSpare || (layout.findStripeIndex(self) >= 0 && isComplete));
+  }
+
+  /** On a slow spare, each periodic rewrite of a state file can count as a stall. */
+  private static boolean isDiskWorking(Layout layout, Member self, NodeHealth health) {
+    return !health.isDiskStalled()
+        || (layout.findStripeIndex(self) < 0 && health.isStorageDiskSlowButWorking.getAsBoolean());
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only spare storage node is a former replica that was replaced for its slow disk. */
 class SlowSpareScenarioTest {
@@ -58,15 +57,26 @@ class SlowSpareScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "probe-repeats-disk-stalls", withExceptions = AssertionError.class)
-  void reportsNoStallOfSlowIdleSpare() {
+  void keepsSlowIdleSpareReady() {
     replaceSlowReplica();
     slowNode.setDiskTaskDuration(Duration.ofSeconds(12));
 
-    boolean hasStalled =
-        cluster.tryPollUntil(() -> slowNode.getHealth().isDiskStalled(), Duration.ofMinutes(30));
+    boolean wasUnready =
+        cluster.tryPollUntil(
+            () -> slowNode.getMetric("storage_ready") == 0, Duration.ofMinutes(30));
 
-    assertThat(hasStalled).as("hasStalled").isFalse();
+    assertThat(wasUnready).as("wasUnready").isFalse();
+  }
+
+  @Test
+  void failsReadinessOfSlowSpareWhoseDiskHangs() {
+    replaceSlowReplica();
+    cluster.runFor(Duration.ofSeconds(40));
+    slowNode.setDiskTaskDuration(Duration.ofHours(1));
+
+    cluster.runFor(Duration.ofSeconds(91));
+
+    assertThat(slowNode.getMetric("storage_ready")).isZero();
   }
 
   /** Each task counts as a stall, but only the periodic rewrite of the state may report one. */

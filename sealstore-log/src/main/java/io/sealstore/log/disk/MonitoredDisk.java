@@ -37,6 +37,7 @@ public final class MonitoredDisk implements Disk {
   private final Disk disk;
   private final Map<Queue, Backlog> backlogs = new EnumMap<>(Queue.class);
   private int slownessScore;
+  private long completionNanos;
 
   public MonitoredDisk(Environment environment, Disk disk) {
     this.environment = environment;
@@ -63,6 +64,12 @@ public final class MonitoredDisk implements Disk {
   /** Returns whether many recent tasks have taken longer than a replica may lag. */
   public boolean isSlow() {
     return slownessScore >= SLOW_DISK_SCORE;
+  }
+
+  /** Returns whether the disk is slow, and has completed the last periodic write or a later one. */
+  public boolean isSlowButWorking() {
+    return isSlow()
+        && environment.getNanoTime() - completionNanos < StateFile.REWRITE_INTERVAL_NANOS * 3 / 2;
   }
 
   @Override
@@ -113,7 +120,8 @@ public final class MonitoredDisk implements Disk {
   }
 
   private void recordTask(long startNanos) {
-    boolean wasSlow = environment.getNanoTime() - startNanos > Timing.MAX_LAG_NANOS;
+    completionNanos = environment.getNanoTime();
+    boolean wasSlow = completionNanos - startNanos > Timing.MAX_LAG_NANOS;
     slownessScore =
         Math.clamp(
             slownessScore + (wasSlow ? SLOW_TASK_SCORE : -1L),

@@ -90,6 +90,7 @@ public final class StorageNode {
           context.health().isStorageDiskStalled = disk::isStalled;
           context.health().isStorageDiskSlow = disk::isSlow;
           context.health().isStorageDiskBusy = disk::isBusy;
+          context.health().isStorageDiskSlowButWorking = disk::isSlowButWorking;
           probeWhileSlowSpare(context, disk);
         });
   }
