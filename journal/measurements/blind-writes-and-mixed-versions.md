@@ -11,7 +11,7 @@ An independent tester (a model) ran these on bba20973, on three overloaded cores
 | `blind-writes`, and `standby-regions/evicting_primary.py` | One run of each script | Passed. 1,012 overwrites lacked the `DELETE` of an expiry under 200 ms before them (`feed-omits-expiry-delete`). |
 | `history`, seed 1201, with two shards, eviction and named feeds | 15,802 calls, 27 faults | No violation. 12 snapshots were refused before 33 s. |
 
-It found [blind-delete-reads-all-values](../../checks/reproductions/blind-delete-reads-all-values/README.md) and [blind-put-fails-with-old-snapshot](../../checks/reproductions/blind-put-fails-with-old-snapshot/README.md).
+It found `checks/reproductions/blind-delete-reads-all-values` and `checks/reproductions/blind-put-fails-with-old-snapshot`.
 
 Two further runs ended because a reader exited. The one that kept its logs shows an orderly stop just as the harness's shell ended, which sends `SIGHUP` to a process group with a paused member.
 

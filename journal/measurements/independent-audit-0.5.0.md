@@ -5,7 +5,7 @@ An independent tester (a model) listed the promises of the requirements and the 
 
 ## Promises
 
-The names are kinds of violation in [checks/history](../../checks/history/README.md). † marks checks that this audit added or tightened.
+The names are kinds of violation in `checks/history`. † marks checks that this audit added or tightened.
 
 | Promise | Check |
 |---|---|
@@ -27,7 +27,7 @@ The names are kinds of violation in [checks/history](../../checks/history/README
 | A snapshot lasts at least 33 s | `SNAPSHOT_ENDED_EARLY`, until a reader may have reloaded |
 | Python, TypeScript and HTTP have the guarantees of Java | The same checks of their calls |
 | 250,000 commits/s, a lag of 5 million entries, fairness at hot records, the time of a failover | **Not checked here;** see the [benchmarks](../../docs/benchmarks.md) |
-| More than F bad disks, backups, standbys, upgrades, access control, size limits, the models | **Not checked here;** see the [other checks](../../checks/README.md) and `scripts/test` |
+| More than F bad disks, backups, standbys, upgrades, access control, size limits, the models | **Not checked here;** see `checks/README.md` and `scripts/test` |
 
 ## Runs
 
