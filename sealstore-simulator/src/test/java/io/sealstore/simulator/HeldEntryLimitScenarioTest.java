@@ -72,7 +72,7 @@ class HeldEntryLimitScenarioTest {
 
   private void commitRecords(int count) {
     for (int index = 0; index < count; index++) {
-      client.commitRecord(0, /* valueBytes= */ 1000);
+      client.commitRecord(0, /* sizeBytes= */ 1000);
       cluster.runFor(Duration.ofMillis(10));
     }
     cluster.runFor(Duration.ofSeconds(1));
