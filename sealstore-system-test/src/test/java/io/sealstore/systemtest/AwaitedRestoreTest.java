@@ -15,6 +15,7 @@ import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
+import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.backup.BackupReplay;
 import io.sealstore.tools.backup.BackupSeries;
 import io.sealstore.tools.backup.Restore;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -103,6 +105,31 @@ class AwaitedRestoreTest {
       assertThat(admin.fetchSettings())
           .isEqualTo(new ClusterSettings(expectedRules, Map.of("seat", 1L), Set.of()));
     }
+  }
+
+  @Test
+  void ignoresQuotasAndDropsThatGatewayHasStoredForLostLog() throws Exception {
+    Path backup = directory.resolve("backup");
+    source.runSubcommand("put", "seat", "1", "--value=sold").assertSuccess();
+    source.runSubcommand("backup", "--to", backup).assertSuccess();
+    var _ = putSettings(new ClusterSettings(Map.of(), Map.of("*", 1L), Set.of("seat")));
+    Path gatewayDirectory = source.getDataDirectory("gateway-1");
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () ->
+            Optional.of(gatewayDirectory.resolve("access"))
+                .filter(Files::notExists)
+                .map(file -> "file=" + file));
+    source.killNodes();
+    Path lostDirectory = Files.move(directory.resolve("source/data"), directory.resolve("lost"));
+    Files.createDirectory(gatewayDirectory.getParent());
+    Files.move(lostDirectory.resolve("gateway-1"), gatewayDirectory);
+    source.launchNodes();
+    source.runSubcommand("bootstrap", "--for-restore").assertSuccess();
+
+    source.runSubcommand("restore", "--from", backup).assertSuccess();
+
+    assertThat(source.runSubcommand("get", "seat", "1").assertSuccess()).startsWith("sold");
   }
 
   private long putSettings(ClusterSettings settings) {

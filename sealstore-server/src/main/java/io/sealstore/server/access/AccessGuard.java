@@ -217,8 +217,11 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
   }
 
   private @Nullable Refusal checkTableQuotas(Peer sender, String name, Message message) {
+    // The last known quotas are those of the lost log, and a restore admits only its own writes.
     Refusal refusal =
-        message instanceof CommitRequest commit ? tableQuotas.checkCommit(commit) : null;
+        message instanceof CommitRequest commit && !poller.isRestoring()
+            ? tableQuotas.checkCommit(commit)
+            : null;
     if (refusal == null || refusal.reason() != Refusal.Reason.QUOTA_EXCEEDED) {
       return refusal;
     }

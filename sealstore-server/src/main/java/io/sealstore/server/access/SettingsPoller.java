@@ -48,6 +48,7 @@ final class SettingsPoller {
   private long version = UNKNOWN_VERSION;
   private String unknownCause = "it has not read them since its start";
   private boolean awaitsAdministrator;
+  private boolean isRestoring;
   private long skipOffset;
   private long lastRequestId;
   private long answeredRequestId;
@@ -72,6 +73,11 @@ final class SettingsPoller {
   /** Returns whether the settings are unknown until a restore ends, or their record is replaced. */
   boolean awaitsAdministrator() {
     return awaitsAdministrator;
+  }
+
+  /** Returns whether the last reply showed an unfinished restore. */
+  boolean isRestoring() {
+    return isRestoring;
   }
 
   String getUnknownCause() {
@@ -122,7 +128,8 @@ final class SettingsPoller {
     }
     answeredRequestId = reply.requestId();
     lastGateway = sender;
-    if (reply.isRestoring()) {
+    isRestoring = reply.isRestoring();
+    if (isRestoring) {
       forgetSettings(Refusal.RESTORE_DETAIL, /* isRepairable= */ true);
     } else if (reply.version() != version && (reply.version() == 0 || reply.value().length > 0)) {
       // Another gateway may have read for a later request before this change.
