@@ -385,14 +385,11 @@ public sealed interface AdminMessage extends Message {
   @WireId(191)
   record DigestReply(long requestId, StateDigests digests) implements AdminMessage {}
 
-  /** Asks a reader for the outcome of a commit attempt, without appending anything. */
+  /** No release sends or answers this. It remains because the released wire schemas list it. */
   @WireId(192)
   record OutcomeRequest(long requestId, TransactionId id) implements AdminMessage {}
 
-  /**
-   * The verdict is {@code UNKNOWN} if the log through {@code snapshot} has no record of the
-   * attempt, or replay has discarded its outcome.
-   */
+  /** Unused, like {@link OutcomeRequest}. */
   @WireId(193)
   record OutcomeReply(long requestId, long snapshot, Outcome outcome) implements AdminMessage {}
 

@@ -1,7 +1,6 @@
 package io.sealstore.protocol.transaction;
 
 import io.sealstore.protocol.Bytes;
-import java.nio.ByteBuffer;
 
 /**
  * The encoding of a put's value in batches and checkpoints. Its size field, which is stored apart,
@@ -52,13 +51,6 @@ public final class StoredValues {
           isRelative ? -mutation.millis() : mutation.millis());
     }
     return offset + computeSizeBytes(mutation);
-  }
-
-  /** Appends what follows the value. */
-  public static void writeExpiry(ByteBuffer output, long expiryMillis) {
-    if (expiryMillis != Mutation.NO_EXPIRY) {
-      output.putLong(expiryMillis);
-    }
   }
 
   public static boolean hasExpiry(int sizeField) {

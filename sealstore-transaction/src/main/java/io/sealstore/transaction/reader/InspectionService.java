@@ -7,26 +7,19 @@ import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.AdminMessage.KeyLookupReply;
 import io.sealstore.protocol.message.AdminMessage.KeyLookupRequest;
-import io.sealstore.protocol.message.AdminMessage.OutcomeReply;
-import io.sealstore.protocol.message.AdminMessage.OutcomeRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
-import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.StateDigests;
-import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 
-/**
- * Answers requests for digests, outcomes and keys, from operators' tools and from other readers.
- */
+/** Answers requests for digests and keys, from operators' tools and from other readers. */
 final class InspectionService {
   private static final long MAX_QUEUED_BYTES = 1 << 20;
   private static final long MAX_OFFSET = Position.getOffset(Long.MAX_VALUE);
-  private static final Outcome UNKNOWN_OUTCOME = new Outcome(Verdict.UNKNOWN, 0, 0);
 
   private final Supplier<ShardState> currentState;
   private final RequestQueue<DigestRequest> queue;
@@ -35,7 +28,6 @@ final class InspectionService {
     this.currentState = currentState;
     this.queue = new RequestQueue<>(environment, MAX_QUEUED_BYTES, this::answerDigestRequest);
     environment.addMessageHandler(DigestRequest.class, this::handleDigestRequest);
-    environment.addMessageHandler(OutcomeRequest.class, this::handleOutcomeRequest);
     environment.addMessageHandler(KeyLookupRequest.class, this::handleKeyLookup);
   }
 
@@ -70,15 +62,6 @@ final class InspectionService {
                     + offset
                     + " at appliedOffset="
                     + state.getAppliedOffset()));
-  }
-
-  private void handleOutcomeRequest(Peer peer, OutcomeRequest request) {
-    ShardState state = currentState.get();
-    // Until replay starts, a worker thread may be importing the tables.
-    Outcome found =
-        state.getAppliedOffset() == 0 ? null : state.getReplayer().findOutcome(request.id());
-    Outcome outcome = Objects.requireNonNullElse(found, UNKNOWN_OUTCOME);
-    peer.send(new OutcomeReply(request.requestId(), state.getAppliedSnapshot(), outcome));
   }
 
   private void handleKeyLookup(Peer peer, KeyLookupRequest request) {

@@ -88,19 +88,6 @@ final class ClientTable {
         : createUnknownOutcome(position);
   }
 
-  /** Returns the outcome of {@code id} if it is the last of its slot and is not evicted. */
-  @Nullable Outcome findOutcome(TransactionId id) {
-    long key = getKey(id.clientId(), id.slot());
-    SlotGeneration generation = findGeneration(key, 0);
-    if (generation == null) {
-      return null;
-    }
-    int row = generation.findRow(key);
-    return id.isSingleUse() || generation.getValue(row, SEQUENCE_COLUMN) == id.sequence()
-        ? readOutcome(generation, row)
-        : null;
-  }
-
   @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the log format.
   void insertRow(
       RecordView record, long position, Verdict verdict, long outcomePosition, long causeHash) {

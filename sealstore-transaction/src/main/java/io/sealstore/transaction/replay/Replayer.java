@@ -11,7 +11,6 @@ import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.LogTime;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
-import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchOrigin;
@@ -181,11 +180,6 @@ public final class Replayer {
   /** Returns the sort keys that the last {@link #validateReads} visited, at most. */
   public int getRangeStepCount() {
     return conflicts.getRangeStepCount();
-  }
-
-  /** Returns the outcome of {@code id}, or null if there is none or replay has discarded it. */
-  public @Nullable Outcome findOutcome(TransactionId id) {
-    return clients.findOutcome(id);
   }
 
   /** Returns the current value of the counter with this {@linkplain Key#toCounterKey key}. */

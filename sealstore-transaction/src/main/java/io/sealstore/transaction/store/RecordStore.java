@@ -344,14 +344,6 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         this, buckets, LATEST_SNAPSHOT, null, includesExpired, KeySlice.NO_BYTES);
   }
 
-  /**
-   * As {@link #openCursor}, but with the records that await their purge. Of cursors that overlap,
-   * only the latest can match the digest.
-   */
-  public VerifyingCursor openVerifyingCursor(BucketRange buckets) {
-    return new VerifyingCursor(this, buckets, ChangeCursor.NO_BASE);
-  }
-
   /** Starts to keep the deleted keys, which {@link #openChangeCursor} needs. */
   public void trackDeletedKeys() {
     flushWrites();
@@ -375,7 +367,10 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         .forEach(bucket -> keys.discardKeys(bucket, snapshot));
   }
 
-  /** As {@link #openVerifyingCursor}, for the changes after {@code baseSnapshot}. */
+  /**
+   * Returns a cursor over the changes after {@code baseSnapshot}, with the records that await their
+   * purge. Of cursors that overlap, only the latest can match the digest.
+   */
   public ChangeCursor openChangeCursor(BucketRange buckets, long baseSnapshot) {
     return new ChangeCursor(this, buckets, getDeletedKeys(), baseSnapshot);
   }

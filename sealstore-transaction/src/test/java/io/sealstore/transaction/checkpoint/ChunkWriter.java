@@ -5,6 +5,7 @@ import io.sealstore.Key;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.StoredValues;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
@@ -116,7 +117,9 @@ final class ChunkWriter {
         .putShort((short) (prefix.length - sharedSize))
         .putShort((short) (keySize - prefix.length))
         .put(keyAndValue, sharedSize, keySize + valueSize - sharedSize);
-    StoredValues.writeExpiry(fragments, expiryMillis);
+    if (expiryMillis != Mutation.NO_EXPIRY) {
+      fragments.putLong(expiryMillis);
+    }
     fragments.putInt(fragmentOffset - Integer.BYTES, fragments.position() - fragmentOffset);
   }
 }

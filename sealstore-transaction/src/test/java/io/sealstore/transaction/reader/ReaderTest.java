@@ -9,8 +9,6 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.message.AdminMessage.OutcomeReply;
-import io.sealstore.protocol.message.AdminMessage.OutcomeRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
@@ -32,7 +30,6 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TableRow;
-import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.reader.ReaderCluster.TestPeer;
@@ -226,19 +223,6 @@ class ReaderTest extends ReaderFixture {
     cluster.advanceMillis(5200);
     assertRefused(createTableScan("t", 0, token), Reason.SNAPSHOT_TOO_OLD);
     assertThat(cluster.getMetric(0, "reader_undo_bytes")).isZero();
-  }
-
-  @Test
-  void looksUpOutcomes() {
-    writeValue(1, KEY);
-
-    OutcomeReply known =
-        sendRequest(new OutcomeRequest(1, new TransactionId(1, 0, 1)), OutcomeReply.class);
-    OutcomeReply unknown =
-        sendRequest(new OutcomeRequest(2, new TransactionId(2, 0, 1)), OutcomeReply.class);
-
-    assertThat(known.outcome()).isEqualTo(new Outcome(Verdict.COMMITTED, Position.pack(1, 0), 0));
-    assertThat(unknown.outcome().verdict()).isEqualTo(Verdict.UNKNOWN);
   }
 
   @Test

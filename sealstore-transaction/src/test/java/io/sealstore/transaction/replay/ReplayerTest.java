@@ -121,12 +121,10 @@ class ReplayerTest {
   @Test
   void keepsLaterCopyOfCancelledRecordFromCommitting() {
     TransactionRecord record = createUpdate(1, 0, SEAT);
-    assertThat(shard.replayer.findOutcome(record.id())).isNull();
     applyRecord(TransactionRecord.ofCancellation(record.id(), record.originPosition()));
 
-    assertThat(applyRecord(record)).isEqualTo(Verdict.CANCELLED);
-    assertThat(shard.replayer.findOutcome(record.id()))
-        .isEqualTo(new Outcome(Verdict.CANCELLED, Position.pack(1, 0), 0));
+    assertThat(shard.applyBatch(++offset, List.of(record)))
+        .containsExactly(new Outcome(Verdict.CANCELLED, Position.pack(1, 0), 0));
     assertThat(shard.records).isEmpty();
   }
 

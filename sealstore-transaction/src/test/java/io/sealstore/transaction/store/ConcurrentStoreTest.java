@@ -64,7 +64,7 @@ class ConcurrentStoreTest {
   @RepeatedTest(10)
   void returnsResultsOfSingleThreadInOrder(RepetitionInfo repetition) throws InterruptedException {
     var random = new SplittableRandom(repetition.getCurrentRepetition());
-    VerifyingCursor cursor = store.openVerifyingCursor(BucketRange.ALL);
+    var cursor = new VerifyingCursor(store, BucketRange.ALL, ChangeCursor.NO_BASE);
     for (int round = 0; round < 5000; round++) {
       writeRecords(random);
       submitRead(createKey(random));

@@ -279,7 +279,7 @@ class ExpiryModelTest {
   /** Checkpoints and digests follow the log's writes alone, so log time cannot make them differ. */
   private void checkCheckpoint() {
     List<Key> keys = new ArrayList<>();
-    VerifyingCursor cursor = store.openVerifyingCursor(BucketRange.ALL);
+    var cursor = new VerifyingCursor(store, BucketRange.ALL, ChangeCursor.NO_BASE);
 
     cursor.visitRecords(Integer.MAX_VALUE, collectKeys(keys));
 

@@ -130,7 +130,7 @@ class RecordStoreModelTest {
   void verifyingCursorMatchesDigestDespiteWrites() {
     store = new RecordStore(StoreSettings.ofTinySizes(1024));
     writeRandomly(1500);
-    VerifyingCursor cursor = store.openVerifyingCursor(BucketRange.ALL);
+    var cursor = new VerifyingCursor(store, BucketRange.ALL, ChangeCursor.NO_BASE);
     assertThat(cursor.matchesDigest()).isFalse();
 
     while (cursor.visitRecords(

@@ -240,7 +240,7 @@ class RecordStoreTest {
 
     assertThat(store.getUsedBytes()).isEqualTo(usedBytes);
     assertThat(store.getMemoryBytes()).isLessThan(usedBytes * 3 / 2);
-    VerifyingCursor cursor = store.openVerifyingCursor(BucketRange.ALL);
+    var cursor = new VerifyingCursor(store, BucketRange.ALL, ChangeCursor.NO_BASE);
     assertThat(cursor.visitRecords(Integer.MAX_VALUE, (_, _, _, _, _, _) -> true)).isFalse();
     assertThat(cursor.matchesDigest()).isTrue();
     assertThat(store.getDigest()).isEqualTo(digest);
