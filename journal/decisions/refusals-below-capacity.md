@@ -79,7 +79,7 @@ A second series had the final rules, and `--scale 0.01 --duration 3`. With so fe
 
 **So the first second of a real overload is worse:** 40 to 330 ms more latency in all six pairs, and fewer commits in five. The cause was not found. The simulator has the same first second with both rules.
 The guess was that the first congestion discards the compiled code of every reply. A variant that took that branch every 200 ms spent 1.05 and 1.2 s on compiling in a burst, against 1.0 and 1.3 s without it, on a busy host, and was dropped.
-The other candidate is that a dip at the start of the burst counts as a deficit, and so delays the limit.
+The other guess was that a dip at the start of the burst counts as a deficit, and so delays the limit. [A model refutes it](../bugs/flow-control/overload-starts-slowly.md).
 
 ## What failed, and what was not built
 

@@ -9,7 +9,8 @@
 **Fix.** Neither a context nor a stack trace shows who owns a promise, so that rule is deleted, with its distinction of libraries and applications. Only a late call of this transaction, or an unhandled rejection, fails it.
 The wait also ends after half of the remaining time, because it could use up a short timeout. So a wrong guess about a promise now only delays a commit.
 
-**Cost.** A write that follows a missing `await` by over 1 s is again too late, as in 0.4.0. The caller that finds a limiter idle waits until it is idle again, for at most 1 s.
+**Cost.** A write that follows a missing `await` by over 1 s is again too late, as in 0.4.0, so a part of its transaction commits. In an independent tester's 20 cases, 6 now commit a part, against 3 before this fix.
+The caller that finds a limiter idle waits until it is idle again, for at most 1 s.
 
 **Tests.** "commits while a shared limiter runs another caller's task …" and "leaves time for the commit …" in `misuse.test.mjs`.
 Three tests had expected the refusal of work that never wrote before the commit. Their writes now arrive during the wait, and the former shape is "is expected to commit half a transfer whose other half is work that outlasts the wait".
