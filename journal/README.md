@@ -25,7 +25,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Where a replica's CPU goes](decisions/storage-cpu.md)
 - [Log files that recover quickly and never lie](decisions/storage-recovery.md)
 - [Telling damage from a torn write](decisions/storage-damage.md)
-- [Upgrades from 0.1.0 and 0.2.0](decisions/upgrades-before-0.3.0.md)
+- [Upgrades from 0.1.0, 0.2.0 and 0.3.0](decisions/upgrades-before-0.3.0.md)
 - [What `fullyReplicated` proves](decisions/verification.md)
 - [Storage nodes keep the checkpoint files](decisions/file-service.md)
 - [A replica owns its reserve](decisions/preallocated-capacity.md)
@@ -169,7 +169,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [1,000 machines](measurements/thousand-machines.md)
 - [40M records on one machine](measurements/single-host.md)
 - [The last measurements of 0.4.0 on one host](measurements/one-host-0.4.0.md)
-- [Figures of earlier versions on one host](measurements/one-host-before-0.4.0.md)
+- [Figures of earlier versions on one host](measurements/one-host-before-0.4.0.md), and [of single features](measurements/earlier-figures.md)
 - [Where the time of a commit goes on 14 CPUs](measurements/threads-on-one-host.md)
 - [Baseline](measurements/baseline.md)
 - [The cost of a round trip on an event loop](measurements/gateway-cost.md)

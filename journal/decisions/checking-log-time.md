@@ -52,3 +52,16 @@ log time can have been below the expiry time, and the purge.
 - The deletion pages looked deliberate, and the oracle got an exemption for them. A purchase that only deletes its hold has the same shape, so the exemption would have hidden a known bug. The product was fixed instead.
 - A duplicate seemed to need a state in which its key is present. A key with a lifetime of 6 ms can be absent from its own commit on, and an overlapping call still rightly gets that commit.
 - A checker tried only the positions of feed events as snapshots. A tick changes the state without an event, and one correct read in 9,300 had such a snapshot.
+
+## Checks of version 0.5.0
+
+The model computes log time, pins and absence by itself, and compares them with the simulation's true time:
+
+| Check | When it applies |
+|---|---|
+| Nothing commits on a record that has expired in the log, and no expired record returns, also across a reset. No time to live counts from a time before a reset. | Always |
+| A purge removes only an expired record, once, and aborts no transaction. | Always |
+| A deadline key applies at most once, and all of its final answers agree. | Always |
+| Log time never passes the true time, and no time to live ends early. | While a round of the read barrier reads at most f wrong clocks within any 250 ms |
+| A commit aborts if a record that it read had expired when it was sent, unless its own pin keeps the record. | While the replicas' clocks are right |
+| No read-only call but a stale one returns a record that expired over 1 s before it. | While those clocks are right |

@@ -36,3 +36,8 @@ The highest burst had the best latency, and a bad stretch continued without any 
 
 The scenario's limit of 1.5 is still missed. The samples suggest three causes: files are counted whole when they are published, and all replicas publish at about the same time;
 the rate falls towards the end of each checkpoint, because the slices in progress count as due; and with six shards the minimum pace of an idle log exceeds the one that the log needs.
+
+## Rules of version 0.5.0
+
+- **Writers.** The reader that wrote the last tables in time writes the next. Meanwhile the replicas of a shard divide its buckets, in slices of up to 96 MiB. Another reader takes over after 2 s without a manifest, later for large tables, and at once from a reader that is down, loading, a second behind the log or a quarter of its share behind the pace.
+- **Rewrites.** Below the higher [limits of a slice](../../docs/formats.md#checkpoint-schedule), a reader rewrites about a 16th of its shard per checkpoint.

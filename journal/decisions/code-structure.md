@@ -122,3 +122,8 @@ Of the 67 independent values, 11 are limits, formats or facts of Linux, and 13 a
 measurement in another entry, such as the overload controllers' ([overload.md](overload.md)) and those of batching
 ([socket-io.md](socket-io.md)). Writing them as multiples of an unrelated period would lower the count and couple
 things that do not depend on each other. Fewer of them need fewer mechanisms.
+
+## Timeouts
+
+Shared periods and timeouts are in `Timing`, and those of one mechanism in `DetectionTiming`, `LoadTiming` and `AppendTiming`. A delay that doubles uses `Backoff`, and a timeout that must ignore a pause of
+its own process uses `PauseAwareClock`.

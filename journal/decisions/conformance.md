@@ -151,3 +151,10 @@ a position in the future justifies `UNKNOWN` and `SNAPSHOT_TOO_OLD`.
 Two problems were the tools'. Jazzer 0.30.0's sanitizer for `sun.misc.Unsafe` throws on Netty's queues, so the fuzzer's JVM
 leaves Netty at its default of not using `Unsafe`. And the first rejected input seemed to allocate 793 MB, which we
 attribute to class instrumentation, because it does not recur; an input over the limit is now measured a second time.
+
+## Limits in version 0.5.0
+
+A driver ends where its trace leaves the model: beyond 31
+offsets, 8 epochs, 8 incarnations or 254 records (30 for reads and checkpoints), when a node changes its stripe, or when a layout
+relies on a reply from before a restart. Checksum failures, old disks of layout servers, bootstrap, the log reader, a barrier's
+completion, scans, refused reads, the table of sort keys, and the restore are not translated.

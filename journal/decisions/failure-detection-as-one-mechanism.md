@@ -162,3 +162,23 @@ These complete [the protocol](../../docs/protocol.md#failure-detection).
 - A joining replica is sealed in the probing phase. That fences nothing, because the running epoch does not name it.
 - An attempt waits up to 20 s for a vote while that layout server's disk is busy, and as long for a joining replica's seal, because each new attempt needs another write.
 - While a replica's disk is busy, the seal and the copies of a change with a probing phase each have up to 10 s more, unless replicas with idle disks would complete the seal.
+
+## Rules of version 0.5.0
+
+These follow the three steps of [failure detection](../../docs/protocol.md#failure-detection).
+
+4. Each layout server classifies the nodes from these inputs, and the next layout is a pure function of that classification. A degraded node ranks last, but stays eligible.
+5. The layout server that misses the fewest live nodes controls first. It chooses the sequencer that the most gateways can use.
+6. An epoch change for which no commit waits first **probes** every planned member, so that it never stops commits and then waits for an unresponsive node.
+
+Nodes can also be alive and complete nothing. A gateway is **stalled** when for 200 ms its commits have got no verdict, or a shard has answered none of its test reads.
+
+| Condition | Action |
+|---|---|
+| A gateway is stalled for 400 ms more while another works, or while fewer than f+1 layout servers answer it | It sets its weight to 0, and its [clients leave](../../docs/protocol.md#client-failover) |
+| Link tests predict that a gateway can read but not commit, while one works | The other gateways tell their clients that its weight is 0 |
+| Most gateways have completed nothing for 500 ms, unresponsive links explain at least half of those, and more would work with another sequencer | f+1 layout servers replace the sequencer |
+| No gateway has completed anything for 1 s, and neither full disks, nor busy ones for up to 30 s, nor a shard without a reader explain that | The same, whatever the tests predict |
+
+The last two apply only if the log has given some node no answer or no release for that whole time, so slow or loading readers end no epoch. Their timeouts double while new epochs do not help.
+An idle gateway appends nothing, so stalled disks are found only by the first commit, or by the periodic rewrite of their state files.

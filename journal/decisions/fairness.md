@@ -198,3 +198,10 @@ A claim has all reads, with one enclosing range per partition if there are over 
 A holder whose record is refused for an earlier one sends a new claim under the same id, and keeps its rank. A new claim ends those of its priority before it whose
 attempts take over 2 s, as far as they would delay it by more than half of its timeout. From then on it ends those that are overdue or would outlast its deadline.
 A claim that arrives behind such an attempt counts as starving, and blocks no later claim until that attempt has ended.
+
+## Rules of version 0.5.0
+
+1. A `ReserveRequest` queues a **claim**: the reads and writes of the last attempt. Claims are ordered by priority, and then by arrival.
+2. A claim is granted when no earlier one reads what it writes, or writes what it reads.
+3. A record that writes one of the holder's keys or into its ranges then gets a `CONFLICT` at position 0, unless it comes earlier in that order. Its client queues too.
+4. The lease ends when the holder's record passes, when it sends `UnreserveRequest`, or after 1.5 times the attempt's duration plus 250 ms.

@@ -69,3 +69,7 @@ The choice by pending bytes costs page cache: three storage nodes read 10 to 38%
 - **Data beyond memory is limited by dirty partitions, not by lookups.** With memory for 42% of the records, one host committed 9,400 and 8,600/s, against 7,900 and 8,100 before, at 1,100 lookups/s of whole sections.
   The reader was at 138% of its limit, and the gateway refused for the checkpoint. One write keeps 500 seats in memory until the next checkpoint. With memory for 68%, there were under 100 lookups/s and 60,000 to 68,000 commits/s, against 66,000 to 71,000 before.
 - **A large partition is in most layers,** so the lookup of 500 seats still reads 168 kB. Smaller blocks in deltas would lower that.
+
+## Rules of version 0.5.0
+
+A loading reader serves before it is complete. While no loaded replica answers, it gets the reads of the buckets that it loads first, which differ among replicas. It refuses them once 256 wait.

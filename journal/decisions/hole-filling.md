@@ -99,3 +99,10 @@ While a stripe completes no later offset, the sequencer waits at least three tim
 When a bound offset is overdue and its stripe has completed no later one, the sequencer sends an empty `Bind`, to distinguish
 a missing batch from stalled disks. After a hole, each gateway of that entry that stages there again gets a `Grant` for a
 while, so one whose batches do not reach the replicas cannot keep discarding those of others.
+
+## Rules of version 0.5.0
+
+1. The sequencer fills a hole.
+2. The gateway then sends `ConfirmRequest` to every stripe, and stages its batches at one that has answered. A read barrier that gets no answer also moves to another stripe.
+3. A large batch sends its `BindRequest` only once f+1 replicas have received it, so that no offset waits for its transfer.
+4. Each gateway limits its bytes in flight to what its link carries.

@@ -60,3 +60,9 @@ A gateway cannot check `validUntil`, because a read set has only hashes. A clien
   about 33 bytes longer. No throughput was measured.
 - A turn whose caller runs the attempts, as over HTTP, does not know what its reads returned, so it asks for a pin, which is one append.
 - With one replica down and one wrong clock, expiry is now late, by that error at most, and commits have no commit time. 0.3.0 was often punctual there, and sometimes early.
+
+## Rules of version 0.5.0
+
+For the second step of a [stamp](../../docs/protocol.md#stamps), whose bounds are `passed` and `upper`:
+
+2. If the two are further apart than the round's duration explains, it waits up to 200 ms for the other replicas to outvote a wrong clock. One that misses this is not awaited until it has answered, and then for 1 s.

@@ -58,3 +58,15 @@ Local clusters of 0.1.0 and 0.2.0 ran `onsale`, and were killed. One run each: t
 
 The package `server.identity` shrank from 1,310 to 773 lines, and 251 lines of its storage helpers are gone. The command and its comparison have 815 lines, so the total is about the same.
 A review had estimated 1,000 fewer, without an exchange between hosts and without most of `LogGuard`.
+
+## Rules of version 0.5.0
+
+1. The log is that of the newest stored layout. Its **members** are the directories that store this layout, or that have run an incarnation which it or a proposed successor names.
+2. The log keeps the id of a member that has one. Otherwise it gets a negative id from that layout's incarnations, which are random.
+3. A directory is **proven** if it is a member, has the id, or shares a nonempty entry with a member. An entry without records can be equal in two logs.
+4. Nothing is adopted if:
+   - two directories hold different entries at one position (rule 1);
+   - a directory has another id, or an epoch that no layout has reached;
+   - an unproven directory has a layout or an entry of the newest epoch, a trim offset beyond the log's end, a read error, or any log on a node that the layout names;
+   - no group of the layout has f+1 proven directories, because the layout itself may then be of a previous log.
+5. Any other unproven directory, such as a spare's, loses its trim offset and released offset, and gets the newest layout, because other nodes would trust all three. It keeps its entries, which may be the only copies.

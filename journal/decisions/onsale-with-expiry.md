@@ -15,3 +15,7 @@ bite only when a fault delays one.
 **Copies.** A second copy after the first one's answer would only read the key. The two copies run concurrently instead, which makes them race in the log. The seats'
 conflict check alone would already prevent a second commit, so counting payments proves little. The run also requires that the answers agree: a copy that is refused while the other
 applied is a violation. `OnsaleFormTest` plants each of these five anomalies.
+
+## The audit in version 0.5.0
+
+A run checks that no hold expires early, none is paid for or still exists after 12 s, and the copies of a payment commit at most once and agree. A later run without expiring holds first recreates the expired seats.

@@ -45,3 +45,15 @@ A race tries up to eight gateways. It ends after 3 s, and each further one of an
 If the winner falls silent too, the requests are probably slow, so the 250 ms after a ping double. They also stay above twice the round trip.
 For 3 s after a return to a preferred gateway, the previous one takes what the new one does not answer in time, because a restarted process is slow at first.
 Of the requests that keep being refused as unavailable, a connection resends one every 450 ms.
+
+## Rules of version 0.5.0
+
+A gateway whose queue exceeds 1.5 times its [limit](../../docs/contention-and-overload.md#overload) reports **congestion**. For 100 ms, first reads then prefer other gateways of its site and cluster, and a request causes no ping in its first second.
+
+After a disconnect, a connection uses the next gateway at once. Otherwise it keeps its gateway, and starts a [race](#parameters-of-version-040): every 200 ms it connects to a further gateway and pings it. The first that answers and accepts the connection wins.
+
+| A race starts when | It ends early when | The requests in flight |
+|---|---|---|
+| The gateway is unresponsive for 150 ms, and for 250 ms more after a ping | The gateway answers, or a large message advances | Are sent again |
+| The gateway's weight is 0 | That weight rises | Are sent again |
+| A reduced weight excludes this connection, a preferred gateway has been available for 3 to 6 s, or the gateway cannot serve the change feed | | Are answered on the old connection |

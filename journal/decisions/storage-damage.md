@@ -91,3 +91,14 @@ location per record. The device wrote whole blocks before too, so the bytes writ
 `scripts/write-error-check` gets real write errors from a loop device whose image has holes on a full tmpfs. Failing the whole
 device would abort the ext4 journal instead, which hides the bug. Version 1 acknowledged the commit, and after the power
 loss no reader could start.
+
+## Rules of version 0.5.0
+
+A role gives up an unreadable state or `layout` file in two cases:
+
+- F+1 members of its groups run.
+- F+1 members have reported their start records, and no later layout is known to F+1 layout servers and all but F of their spares, or to any other node of the role.
+
+Without an `owner` file, the node starts again instead. Delete the unreadable file if the other members are intact.
+
+- A [new file](storage-fsync.md#parameters-of-version-040) also begins at each start of a node, after its first repair in a stripe, and when a trim reaches the open file.

@@ -1,4 +1,4 @@
-# Upgrades from 0.1.0 and 0.2.0
+# Upgrades from 0.1.0, 0.2.0 and 0.3.0
 
 The [changelog](../../CHANGELOG.md#upgrade-to-040) has one procedure, written for 0.3.0. It also works from the two earlier versions, with these additions.
 
@@ -6,7 +6,31 @@ The [changelog](../../CHANGELOG.md#upgrade-to-040) has one procedure, written fo
   members move by themselves. If there are too few, add hosts or name the domains, and copy the file to the applications and the backup host, which refuse it otherwise.
 - **If the disk of a continuous backup of 0.2.0 was ever full,** run `verify-backup`, and start a new directory if that fails.
 - **A continuous backup of 0.2.0 that was killed while it copied a generation** looks as if it had lost that manifest. Restore it with `--position` or `--time`.
-- **Read the changelog's tables,** and then every table below down to that of your version.
+- **Read every table below,** down to that of your version.
+
+## From 0.3.0
+
+| Change for operators | What to do |
+|---|---|
+| A replica allocates its reserve in advance, so `du` shows it as used. | Under a quota, or on ZFS, set [`log_capacity_mib`](../../docs/operations.md#disk-space). |
+| Each stripe reserves room for two copies of the largest partition. | With several stripes and a very large partition, check the [disk space](../../docs/operations.md#disk-space). |
+| A node refuses to run as root in another user's data directory. | Run it as that user. |
+| `status` is not healthy if the sequencers, the gateways or the readers of a shard share too few failure domains. | Spread them over F+1 domains. |
+
+| Change for applications | What to do |
+|---|---|
+| While a checkpoint is late on nearly full disks, commits below `HIGH` can fail with `OVERLOADED`. | Give payments the priority `HIGH`. |
+| Once an idempotency key's lifetime has passed, a client's repeat of its own unknown call no longer commits. It gets the earlier result, or a "forgotten" outcome. | End the retry loop then, and read the order. Use a new key for a new request. |
+| A refused `/v1/commit` with an `idempotencyKey` and no `transactionId` uses up the key, and a repeat gets `already_refused`. | Use a new key for a new try, or send a `transactionId`. |
+| `/v1/delete-range` with a `limit` needs an `idempotencyKey`. A page without a limit has 2,048 records. | Add a key to each page, or omit `limit` to drain the range. |
+| A Python function reads one snapshot. | Keep each run within the [age of a snapshot](../../docs/guarantees.md#limits-of-the-promises). |
+| A record is absent before the feed reports its expiry. | In an exact replica, compare expiry times with the page's `logTime`. |
+| `addConflictKeys` reads its keys. | Expect it to need a reader of their shards. |
+| A Java call with an idempotency key starts no further commit once you have completed its future. | Set timeouts in `TransactionOptions`. |
+| `NotAppliedException.Reason` has `ALREADY_REFUSED`, `QUOTA_EXCEEDED` and `UNSUPPORTED_VERSION`. `TransactionOptions`, `IdempotencyKey` and `ChangePage` have more components, but keep their constructors. | Adapt exhaustive switches and record patterns. |
+| `AsyncSealstoreClient` has new methods for feeds. | Add them to your own implementations. |
+| An adopted cluster gets another `logId` than -1. Stored ids remain valid in requests. | Do not compare the values yourself. |
+| During a restore, a client with TLS and without `admin` access gets `UNAVAILABLE` instead of `INVALID_REQUEST`. | Repeat the call after the restore. |
 
 ## From 0.2.0
 

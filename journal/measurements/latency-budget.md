@@ -149,3 +149,7 @@ network device had a queue, at 18,000 packets/s each way. So the first suspect w
 lowered its packet rate showed nothing, but they ran with 36 gateways and other queues in front.
 
 [The next entry](../decisions/sequencer-packets.md) lowers that packet rate in several ways.
+
+## Accuracy
+
+The totals are exact. A network stage includes the receiver's queues, and can be off by a fraction of a round trip, because clock offsets are estimated.
