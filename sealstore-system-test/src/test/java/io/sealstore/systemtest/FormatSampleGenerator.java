@@ -110,6 +110,7 @@ class FormatSampleGenerator {
     try (var client = cluster.connectClient()) {
       writeExpiringRecords(client, round);
       commitWithFixedId(client, round);
+      deleteIdempotencyKey(client);
       Position position = commitRound(client, round);
       positionsByTransactionId.put(readRecord(position).transactionId(), position.value());
       return position;
@@ -131,6 +132,16 @@ class FormatSampleGenerator {
             .position();
     recordPut(key, value, position);
     positionsByTransactionId.put(id, position.value());
+  }
+
+  /** Leaves the marker of a deleted idempotency key. */
+  private static void deleteIdempotencyKey(SealstoreClient client) {
+    var _ =
+        client.commitConditionally(
+            FormatSample.createIdempotentOptions("deleted"),
+            Map.of(),
+            writes -> writes.delete(Key.of("filler", "")));
+    assertThat(client.deleteIdempotencyKey(TransactionOptions.DEFAULT, "deleted")).isTrue();
   }
 
   /** Leaves a record and an idempotency key that outlive the sample, and an expiry in the log. */

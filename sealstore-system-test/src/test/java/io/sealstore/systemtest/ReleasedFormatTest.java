@@ -41,7 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
       "3-complete",
       "3-released",
       "4",
-      "5"
+      "5",
+      "6"
     })
 @Execution(ExecutionMode.CONCURRENT)
 class ReleasedFormatTest {
