@@ -6,6 +6,9 @@ import type { Deadline } from "./deadline.js";
 /** The longest wait for work that a function has not awaited. It also leaves half of the remaining time. */
 const MAX_WAIT_MILLIS = 1000;
 
+/** Bounds `excludeLosers`, which blocks the event loop. Above it, the losers of races count as work. */
+const MAX_COMPARISON_COUNT = 100_000_000;
+
 /** The stack frames between the hook and the code that creates a promise. */
 const HOOK_FRAME = /node:internal\/(promise_hooks|util)|(Promise|\.then|\.withResolvers) \(<anonymous>\)/;
 
@@ -31,6 +34,8 @@ interface PromiseState {
   readonly creator?: Promise<unknown>;
   /** From Error.captureStackTrace, which formats it at the first use. */
   stack?: string;
+  /** Cached, because each poll of the pending work needs them. */
+  callerFrames?: readonly string[];
 }
 
 /** Consecutive promises that one continuation has created. */
@@ -106,6 +111,10 @@ export class WorkTracker {
 
   #listPendingWork(): PromiseState[] {
     const states = [...this.#pendingStates].filter((state) => !isCreatedBy(state, WEB_STREAM_FRAME));
+    // Each pending promise can have every promise as an ancestor, which is compared with each loser.
+    if (states.length ** 2 * this.#promiseCount > MAX_COMPARISON_COUNT) {
+      return states;
+    }
     const raceStates = states.filter((state) => isCreatedBy(state, RACE_FRAME));
     // The result of a race has no parent. While it is pending, no argument of that call has lost.
     const undecidedCalls = new Set(raceStates.filter((state) => !state.parent).map(formatCall));
@@ -265,9 +274,10 @@ function isCreatedBy(state: PromiseState, frame: RegExp): boolean {
   return frame.test(getCallerFrames(state)[0] ?? "");
 }
 
-function getCallerFrames(state: PromiseState): string[] {
-  return String(state.stack)
+function getCallerFrames(state: PromiseState): readonly string[] {
+  state.callerFrames ??= String(state.stack)
     .split("\n")
     .slice(1)
     .filter((frame) => !HOOK_FRAME.test(frame));
+  return state.callerFrames;
 }

@@ -292,6 +292,39 @@ for (const [name, runSteps] of Object.entries(SHARED_TIMEOUT_USES)) {
   });
 }
 
+/** Too many to find their losers without blocking the event loop. */
+async function runManyRaces(timeout) {
+  for (let count = 0; count < 1000; count++) await Promise.race(["80", timeout]);
+}
+
+test("counts the losers of very many races as work", async (context) => {
+  stopClock(context);
+  const client = connectClient(context);
+  const [from, to] = ["from", "to"].map(createPartition().createKey);
+
+  await assert.rejects(
+    client.runTransaction(async (transaction) => {
+      transaction.put(from, "-5");
+      await runManyRaces(setTimeout(2000).then(tryCall(() => transaction.put(to, "5"))));
+    }),
+    /must await all of its work/,
+  );
+
+  assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
+});
+
+test("commits after very many races whose losers stay pending", async (context) => {
+  const client = connectClient(context);
+  const key = createPartition().createKey("seat");
+
+  await client.runTransaction(async (transaction) => {
+    await runManyRaces(sleepLong());
+    transaction.put(key, "80");
+  });
+
+  assert.equal(await readText(client, key), "80");
+});
+
 /** The known issue typescript-late-call-commits-part. Each leaves `work` behind, which writes after the commit. */
 const UNDETECTED_WORK = {
   "the loser of a race": (work) => Promise.race([work, undefined]),
