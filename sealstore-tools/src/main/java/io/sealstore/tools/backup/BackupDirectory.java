@@ -220,7 +220,7 @@ public record BackupDirectory(Path path) {
     return path.resolve(UNFINISHED_MARKER_NAME);
   }
 
-  private static Closeable lockFile(Path file) throws IOException {
+  static Closeable lockFile(Path file) throws IOException {
     FileChannel channel =
         Files.exists(file) ? FileChannel.open(file, WRITE) : DurableFiles.createFile(file);
     if (channel.tryLock() == null) {

@@ -131,7 +131,11 @@ public final class BackupSeries {
   }
 
   Closeable lockDirectory() throws IOException {
-    Closeable lock = BackupDirectory.lockDirectory(path, LOCK_NAME, "a continuous backup");
+    // A copy of the generations lacks the lock file.
+    Closeable lock =
+        listDirectories().stream().map(BackupDirectory::new).anyMatch(BackupDirectory::hasManifest)
+            ? BackupDirectory.lockFile(path.resolve(LOCK_NAME))
+            : BackupDirectory.lockDirectory(path, LOCK_NAME, "a continuous backup");
     try {
       new RetentionLock(path).createFile();
       return lock;

@@ -1,6 +1,7 @@
 package io.sealstore.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,18 @@ class SeriesMarkersTest {
     assertThat(intact).exists();
     assertThat(damaged).exists();
     assertThat(damagedAfterUpgrade).exists();
+  }
+
+  @Test
+  void locksCopyOfGenerationsOnlyIfOneHasManifest() throws IOException {
+    var series = new BackupSeries(directory);
+    createGeneration(1, "checkpoint");
+    assertThatThrownBy(series::lockDirectory).hasMessageContaining("neither empty nor");
+    createGeneration(2, "checkpoint", "manifest");
+
+    series.lockDirectory().close();
+
+    assertThat(directory.resolve("continuous.lock")).exists();
   }
 
   private Path createGeneration(int number, String... fileNames) throws IOException {
