@@ -13,7 +13,7 @@ On real processes, with `SIGSTOP` and a preloaded library that then set the mono
 |---|---|
 | `CLOCK_BOOTTIME` | Ignores a clock that is set, but needs a native call. It also misses a paused virtual machine whose wall clock is set at its return. |
 | The wall clock's time in each query | The same rule with a new field in four messages |
-| **One clock that adds the jumps** | Chosen. A backward jump extends no lease. |
+| **One clock that adds the jumps** | Chosen. It [later had to count backward jumps too](standby-clock-correction-extends-gateway-lease.md), and to be shared by all roles. |
 
 **Cost.** A forward jump by 5 s looks like a suspension. At a gateway it closes the connections of the clients. At all layout servers within about 0.1 s, the primary needs an answer of its standby, or `standby stop`.
 Each check of a lease also reads the wall clock. A cluster without a standby has neither cost.

@@ -5,14 +5,20 @@ import static java.util.stream.Collectors.toSet;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.SuspensionAwareClock;
 import java.util.Set;
 
-/** What every role of one incarnation of a node shares. */
+/**
+ * What every role of one incarnation of a node shares.
+ *
+ * @param leaseClock one for all roles, because each takes the confirmations of the others' queries
+ */
 public record NodeContext(
     Environment environment,
     TopologyTracker topologies,
     LayoutTracker layouts,
     NodeHealth health,
+    SuspensionAwareClock leaseClock,
     StagingSettings staging) {
 
   public static NodeContext create(Environment environment, Topology topology) {
@@ -21,11 +27,12 @@ public record NodeContext(
         new TopologyTracker(topology),
         new LayoutTracker(environment),
         new NodeHealth(),
+        new SuspensionAwareClock(environment::getNanoTime, environment::getWallClockMillis),
         StagingSettings.OFF);
   }
 
   public NodeContext withStaging(StagingSettings newStaging) {
-    return new NodeContext(environment, topologies, layouts, health, newStaging);
+    return new NodeContext(environment, topologies, layouts, health, leaseClock, newStaging);
   }
 
   /** Returns this node's index among the gateways, or 0. It spreads them over the stripes. */

@@ -34,8 +34,7 @@ public final class RoleLease {
   public RoleLease(NodeContext context) {
     this.environment = context.environment();
     this.layouts = context.layouts();
-    this.clock =
-        new SuspensionAwareClock(environment::getNanoTime, environment::getWallClockMillis);
+    this.clock = context.leaseClock();
     layouts.addListener(this::handleLayout);
   }
 

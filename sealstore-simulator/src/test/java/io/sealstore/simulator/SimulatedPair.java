@@ -141,7 +141,14 @@ final class SimulatedPair implements AutoCloseable {
   }
 
   private Step planSwitchover(SimulatedCluster standby, ClusterStatus status) {
-    return RoleChanges.planSwitchover(status, getOther(standby).fetchStatus());
+    return RoleChanges.planSwitchover(status, fetchLogStatus(getOther(standby)));
+  }
+
+  /** Like the real commands, this ignores a restarted layout server that knows no log yet. */
+  private static Optional<ClusterStatus> fetchLogStatus(SimulatedCluster cluster) {
+    return cluster
+        .fetchStatus()
+        .filter(status -> status.layout().logId() == cluster.getLayout().logId());
   }
 
   private void runCommand(SimulatedCluster standby, Function<ClusterStatus, Step> planner) {
@@ -149,7 +156,7 @@ final class SimulatedPair implements AutoCloseable {
     boolean isFinished =
         standby.tryPollUntil(
             () -> {
-              standby.fetchStatus().map(planner).ifPresent(step -> lastStep[0] = step);
+              fetchLogStatus(standby).map(planner).ifPresent(step -> lastStep[0] = step);
               sendChange(standby, lastStep[0]);
               return lastStep[0] instanceof RoleChanges.Finish
                   || lastStep[0] instanceof RoleChanges.Refuse;

@@ -63,7 +63,7 @@ public final class ClusterView {
   public ClusterView(NodeContext context) {
     this.amendments =
         new LayoutAmendments(
-            context.environment().getVersions().highest(), context.environment()::getNanoTime);
+            context.environment().getVersions().highest(), context.leaseClock()::getNanoTime);
     this.roleLease = new RoleLease(context);
     topologies = context.topologies();
     layouts = context.layouts();
