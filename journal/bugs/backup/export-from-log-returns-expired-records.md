@@ -6,7 +6,7 @@
 
 **Cause.** The replay hides records by log time. That stands still without commits unless the shard's reader requests a tick, and also on disks that refuse ticks.
 
-**Fix.** The export also omits the records that were overdue at the cluster's time when its backup ended. A refusal, as of a table scan, would block the export in the outages for which it is needed, and full disks take no tick.
+**Fix.** The export also omits the records that were overdue when it began, [by the storage nodes' clocks](export-from-log-trusts-layout-clocks.md). A refusal, as of a table scan, would block the export in the outages for which it is needed, and full disks take no tick.
 
 **Cost.** A feed that continues such an export delivers the `DELETE` of a record that the file lacks.
 

@@ -16,7 +16,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code export} while a shard has no reader. */
+/** {@code export} while a shard has no reader, or clocks are wrong. */
 class ExportOutageTest {
   @TempDir Path directory;
 
@@ -60,6 +60,28 @@ class ExportOutageTest {
       Thread.sleep(timeToLive.plusSeconds(2));
 
       cluster.runSubcommand("export", "hold", "--from-log", "--to", file).assertSuccess();
+
+      assertThat(Files.readAllLines(file)).singleElement().asString().contains("live");
+    }
+  }
+
+  @Test
+  void keepsLiveRecordWhileLayoutClocksAreAhead() throws Exception {
+    Path file = directory.resolve("holds.jsonl");
+    var clock = new ShiftedClock(directory.resolve("clock"));
+    try (var cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 0)) {
+      cluster.killNode("layout-1");
+      clock.runCommand(cluster.getStartArguments()).assertSuccess();
+      try (var client = cluster.connectClient()) {
+        client.commitConditionally(
+            Map.of(),
+            writes -> writes.put(Key.of("hold", "live"), new byte[1], Duration.ofHours(1)));
+      }
+      clock.setOffset(Duration.ofHours(2));
+
+      cluster
+          .runSubcommand("export", "hold", "--from-log", "--allow-empty", "--to", file)
+          .assertSuccess();
 
       assertThat(Files.readAllLines(file)).singleElement().asString().contains("live");
     }

@@ -4,6 +4,7 @@ import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.log.client.ReferenceClocks;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -11,6 +12,7 @@ import io.sealstore.protocol.codec.UnsupportedVersionException;
 import io.sealstore.protocol.codec.VersionRange;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogHistory;
 import io.sealstore.protocol.log.Witness;
@@ -57,6 +59,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The administrative operations on one cluster. */
@@ -379,20 +382,47 @@ public final class ClusterAdmin implements AutoCloseable {
     return Math.min(memberMillis, sourceMillis.orElse(memberMillis));
   }
 
+  /**
+   * Returns a time that has passed by the storage nodes' clocks, which decide expiry (rule 13). It
+   * is 0 if fewer than f+1 replicas of a stripe answer.
+   */
+  public long fetchStorageTimeMillis() throws IOException {
+    Layout layout = fetchLayout();
+    long minMillis = Long.MAX_VALUE;
+    for (Group stripe : layout.stripes()) {
+      List<String> replicaIds = stripe.getNodeIds();
+      long passedMillis = fetchPassedMillis(replicaIds, layout.getQuorumSize()).orElse(0L);
+      minMillis = Math.min(minMillis, passedMillis);
+      if (replicaIds.size() == 1) {
+        List<String> referenceIds =
+            ReferenceClocks.selectNodeIds(config.toTopology(), replicaIds.getFirst());
+        long[] referenceMillis = fetchClockReadings(referenceIds, referenceIds.size()).toArray();
+        minMillis =
+            Math.min(minMillis, ReferenceClocks.computeMedianMillis(passedMillis, referenceMillis));
+      }
+    }
+    return layout.stripes().isEmpty() ? 0 : minMillis;
+  }
+
   private Optional<Long> fetchPassedMillis(List<String> nodeIds, int majoritySize) {
+    return fetchClockReadings(nodeIds, majoritySize)
+        .boxed()
+        .sorted(Comparator.reverseOrder())
+        .skip(majoritySize - 1L)
+        .findFirst();
+  }
+
+  private LongStream fetchClockReadings(List<String> nodeIds, int sufficientCount) {
     return client
         .collectReplies(
             nodeIds,
             TimeRequest::new,
             TimeReply.class,
             REQUEST_TIMEOUT,
-            replies -> replies.size() >= majoritySize)
+            replies -> replies.size() >= sufficientCount)
         .join()
         .stream()
-        .map(TimeReply::wallClockMillis)
-        .sorted(Comparator.reverseOrder())
-        .skip(majoritySize - 1L)
-        .findFirst();
+        .mapToLong(TimeReply::wallClockMillis);
   }
 
   /** Returns the replies of the nodes with the layout role that answer. */

@@ -7,6 +7,7 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadTime;
+import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
 import io.sealstore.transaction.store.RecordCursor;
@@ -49,6 +50,12 @@ public final class LogTableSource implements TableExport.Source {
   @Override
   public Position readTables(List<String> tables, Consumer<List<VersionedRecord>> pageHandler)
       throws IOException, InterruptedException {
+    // Log time stands still while the disks are full, or no reader of a shard requests ticks.
+    // A time from after the backup's end could hide a record that was renewed in between.
+    long overdueMillis;
+    try (var admin = new ClusterAdmin(config)) {
+      overdueMillis = ReadTime.computeOverdueMillis(admin.fetchStorageTimeMillis());
+    }
     var directory =
         new BackupDirectory(Files.createTempDirectory(parentDirectory, "sealstore-export-"));
     directory.deleteOnExit();
@@ -58,8 +65,6 @@ public final class LogTableSource implements TableExport.Source {
       throw new IOException(Refusal.RESTORE_DETAIL);
     }
     List<Key> tableKeys = tables.stream().map(Key::ofScannedTable).toList();
-    // Log time stands still while the disks are full, or no reader of a shard requests ticks.
-    long overdueMillis = ReadTime.computeOverdueMillis(manifest.lastTimeMillis());
     new BackupReplay(directory, manifest, settings, progress)
         .replayThrough(
             manifest.getLastPosition(),
