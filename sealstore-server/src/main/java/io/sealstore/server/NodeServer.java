@@ -362,7 +362,8 @@ public final class NodeServer {
     context.health().loopCpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
     reloader.attachTo(host, context);
     roleStarter.accept(context, disk);
-    AccessGuard.attachTo(host, context, disk, httpSettings::setSettings);
+    AccessGuard.attachTo(
+        host, context, disk, httpSettings::setSettings, httpSettings::setStoredSettings);
     environment.addMessageHandler(
         RestartRequest.class,
         (sender, request) -> {

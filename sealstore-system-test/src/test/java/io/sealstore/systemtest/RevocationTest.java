@@ -233,6 +233,37 @@ class RevocationTest {
   }
 
   @Test
+  void appliesStoredRulesToStatusPageAfterRestartInOutage() throws Exception {
+    secure.issueIdentity("departed", "read-only");
+    secure.issueIdentity("kiosk", "read-only");
+    try (SettingsAdmin admin = connectAdmin(secure.cluster().getClusterFile())) {
+      var _ = admin.updateRule("kiosk", rule -> rule.addGrant("seat", Access.READ_ONLY));
+      while (admin
+          .updateRule("departed", IdentityRule::revokeAccess)
+          .unconfirmedNodes()
+          .contains("reader-1")) {
+        secure.cluster().startNodes();
+      }
+    }
+    secure.cluster().killNodes();
+    try {
+      new LocalCluster(directory).launchNode("reader-1");
+
+      waitUntilContains(() -> fetchPage("kiosk", "/tables.json"), "lacks access");
+      assertThat(fetchPage("admin", "/metrics")).contains("sealstore_");
+      assertThat(fetchPage("departed", "/metrics")).doesNotContain("sealstore_");
+    } finally {
+      secure.cluster().startNodes();
+    }
+  }
+
+  /** Returns an empty string if the connection fails. */
+  private static String fetchPage(String identity, String path)
+      throws IOException, InterruptedException {
+    return CommandResult.runProcess(secure.createCurl(identity, "reader-1", path)).output();
+  }
+
+  @Test
   @ExpectedToFail(value = "revocation-is-not-immediate", withExceptions = AssertionError.class)
   void deniesAdministratorAtNodeThatHasMissedRevocation() throws Exception {
     secure.issueIdentity("missed", "admin");
@@ -296,7 +327,7 @@ class RevocationTest {
   }
 
   private interface TextSource {
-    String readText() throws IOException;
+    String readText() throws IOException, InterruptedException;
   }
 
   private static void waitUntilContains(TextSource source, String expectedText) throws Exception {

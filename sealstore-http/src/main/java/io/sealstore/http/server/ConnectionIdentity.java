@@ -70,6 +70,7 @@ final class ConnectionIdentity {
       trustCheckNanos = System.nanoTime();
     }
     boolean isKnown = listener.settings.isKnown();
+    boolean isLoaded = listener.settings.isLoaded();
     IdentityRule rule = listener.settings.getRule(identity);
     if (rule.isRevoked()) {
       isUntrusted = true;
@@ -90,7 +91,7 @@ final class ConnectionIdentity {
               .formatted(
                   identity.name(), route.access(), needsAllTables ? "table=*" : "any table"));
     }
-    if (!isKnown && route.access() != Access.MONITOR) {
+    if (route.access() == Access.MONITOR ? needsAllTables && !isLoaded : !isKnown) {
       throw new HttpFailure(ErrorCode.UNAVAILABLE, "the node does not know the grants yet");
     }
     if (route.kind() == Route.Kind.STREAM && streamRule == null) {

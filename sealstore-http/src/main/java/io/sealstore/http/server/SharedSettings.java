@@ -15,13 +15,28 @@ public final class SharedSettings {
   private volatile ClusterSettings settings = ClusterSettings.EMPTY;
   private volatile boolean isKnown;
 
+  /** Whether the settings are from the log or from the node's disk. */
+  private volatile boolean isLoaded;
+
   /** With null, the last settings stay, but count as outdated. */
   public void setSettings(@Nullable ClusterSettings newSettings) {
     if (newSettings != null) {
-      settings = newSettings;
-      listeners.forEach(Runnable::run);
+      applySettings(newSettings);
     }
     isKnown = newSettings != null;
+  }
+
+  /** Applies the node's stored settings as outdated ones, unless there are any already. */
+  public void setStoredSettings(ClusterSettings storedSettings) {
+    if (!isLoaded) {
+      applySettings(storedSettings);
+    }
+  }
+
+  private void applySettings(ClusterSettings newSettings) {
+    settings = newSettings;
+    isLoaded = true;
+    listeners.forEach(Runnable::run);
   }
 
   public ClusterSettings getSettings() {
@@ -33,9 +48,14 @@ public final class SharedSettings {
     return isKnown;
   }
 
+  /** Call this before {@link #getRule}. */
+  boolean isLoaded() {
+    return isLoaded;
+  }
+
   /** Returns whether {@code identity}, which is null without TLS, may see every table's size. */
   public boolean canListTables(@Nullable Identity identity) {
-    return identity == null || getRule(identity).hasAccessToAllTables(Access.MONITOR);
+    return identity == null || (isLoaded && getRule(identity).hasAccessToAllTables(Access.MONITOR));
   }
 
   IdentityRule getRule(Identity identity) {

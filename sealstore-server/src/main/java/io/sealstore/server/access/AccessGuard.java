@@ -8,6 +8,7 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Replication;
+import io.sealstore.protocol.message.AdminMessage.TableSizesRequest;
 import io.sealstore.protocol.message.AdminMessage.WitnessRequest;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
@@ -91,7 +92,8 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
       NetworkHost host,
       NodeContext context,
       Disk disk,
-      Consumer<@Nullable ClusterSettings> listener) {
+      Consumer<@Nullable ClusterSettings> listener,
+      Consumer<ClusterSettings> storedRulesListener) {
     this.host = host;
     this.context = context;
     this.environment = context.environment();
@@ -118,7 +120,7 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
                     ? poller.getVersion()
                     : SettingsPoller.UNKNOWN_VERSION);
     if (host.usesTls()) {
-      storedRules.loadRules(this::applyRules);
+      storedRules.loadRules(storedRulesListener.andThen(this::applyRules));
       context.topologies().addListener(() -> host.disconnectIdentities(this::isLimitedFormerNode));
     } else if (isGateway()) {
       storedRules.loadRules(this::applyStoredQuotas);
@@ -130,13 +132,17 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
     }
   }
 
-  /** {@code listener} gets each change of the settings, and null when they become unknown. */
+  /**
+   * {@code listener} gets each change of the settings, and null when they become unknown. With TLS,
+   * {@code storedRulesListener} gets the rules on the node's disk, unless newer ones arrive first.
+   */
   public static void attachTo(
       NetworkHost host,
       NodeContext context,
       Disk disk,
-      Consumer<@Nullable ClusterSettings> listener) {
-    host.setGuard(new AccessGuard(host, context, disk, listener));
+      Consumer<@Nullable ClusterSettings> listener,
+      Consumer<ClusterSettings> storedRulesListener) {
+    host.setGuard(new AccessGuard(host, context, disk, listener, storedRulesListener));
   }
 
   /** The certificate of a node that has been removed is subject to the rule of its name. */
@@ -181,7 +187,7 @@ public final class AccessGuard implements MessageGuard, SettingsPoller.Listener 
 
   /** Returns why the settings of this node are too uncertain for {@code message}, or null. */
   private @Nullable String findUnknownCause(Identity identity, Message message, Access required) {
-    if (required == Access.ADMIN) {
+    if (required == Access.ADMIN || message instanceof TableSizesRequest) {
       boolean isKnown = storedRules.isLoaded() && !(returnsLog(message) && isNewStandby());
       return isKnown ? null : poller.getUnknownCause();
     }

@@ -115,7 +115,7 @@ final class PrivateCluster implements AutoCloseable {
       host.execute(() -> {
         var context = NodeContext.create(host.getEnvironment(), config.toTopology());
         NodeRoles.start(context, disk, settings);
-        AccessGuard.attachTo(host, context, disk, _ -> {});
+        AccessGuard.attachTo(host, context, disk, _ -> {}, _ -> {});
       });
     }
   }
