@@ -18,5 +18,6 @@ a client of the former log and answers new callers. So a barrier also precedes e
 cluster, and they must answer if it has not. A lease would end the `STALE` reads of every outage, which are their purpose, and a new cluster cannot know which former one to wait for. `readsNoFormerRecordAtCutOffGatewayWithFormerClient` is expected to fail.
 
 A lease is possible, but is a trade-off: every `bootstrap` would wait for its fixed duration, and every outage that lasts longer would end all `STALE` reads and feeds. It was not built.
+Nor was a `bootstrap` that waits for every gateway: one dead gateway would block a recovery, and the new cluster file need not list the former gateways.
 
 **Tests.** `FormerLogClientScenarioTest.reportsNoTrimOfFormerLogAtResumedGatewayToNewClient` and `readsNoFormerRecordAtResumedGateway...`, and the mutant `rule15_first_read_without_barrier`.

@@ -183,6 +183,12 @@ class ColdWriteScenarioTest {
     assertThat(measureMaxDigestDelay(RESIDENT_PARTITION_COUNT)).isLessThan(Duration.ofSeconds(1));
   }
 
+  @Test
+  @ExpectedToFail(value = "backup-omits-record-digest", withExceptions = AssertionError.class)
+  void hasRecordDigestForBackupUnderColdWrites() {
+    assertThat(measureMaxDigestDelay(PARTITION_COUNT)).isLessThan(Duration.ofSeconds(1));
+  }
+
   /**
    * In every second, all reads for a manifest finish at the first attempt, at each reader. The
    * oracle checks each digest. {@code BackupDigestTest} restores from one without a record digest.
