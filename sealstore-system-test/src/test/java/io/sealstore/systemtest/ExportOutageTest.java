@@ -69,8 +69,10 @@ class ExportOutageTest {
   void keepsLiveRecordWhileLayoutClocksAreAhead() throws Exception {
     Path file = directory.resolve("holds.jsonl");
     var clock = new ShiftedClock(directory.resolve("clock"));
-    try (var cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 0)) {
-      cluster.killNode("layout-1");
+    try (var cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 1)) {
+      for (int number = 1; number <= 3; number++) {
+        cluster.killNode("layout-" + number);
+      }
       clock.runCommand(cluster.getStartArguments()).assertSuccess();
       try (var client = cluster.connectClient()) {
         client.commitConditionally(
