@@ -251,7 +251,7 @@ class FormerLogClientScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "log-identity: every partition looks the same, and permits stale reads",
+      value = "former-gateway-feed: every partition looks the same, and permits stale reads",
       withExceptions = AssertionError.class)
   void readsNoFormerRecordAtCutOffGatewayWithFormerClient() {
     createLogBesideCutOffGateway();

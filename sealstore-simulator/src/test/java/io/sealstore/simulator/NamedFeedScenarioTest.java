@@ -157,6 +157,18 @@ class NamedFeedScenarioTest {
   }
 
   @Test
+  void countsNoAcknowledgedLogAfterLargeCommit() {
+    assertThat(measureHeldBytes(/* interruptsUpload= */ false)).isLessThan(100_000);
+  }
+
+  /** The parts of the interrupted upload stay pending until the next checkpoint. */
+  @Test
+  @ExpectedToFail(value = "feed-overtaken-early", withExceptions = AssertionError.class)
+  void countsNoAcknowledgedLogAfterInterruptedLargeCommit() {
+    assertThat(measureHeldBytes(/* interruptsUpload= */ true)).isLessThan(100_000);
+  }
+
+  @Test
   void warnsAndYieldsToCommitsOnSmallDisks() {
     startCluster(/* diskBytes= */ 4 << 20);
     createFeed(Duration.ofDays(1));
@@ -319,12 +331,39 @@ class NamedFeedScenarioTest {
             cluster.getNode("storage-1").getMetric("storage_capacity_bytes"), withinPercentage(2));
   }
 
+  /** Returns the log that counts against the limit of a feed without a backlog. */
+  private long measureHeldBytes(boolean interruptsUpload) {
+    startCluster(Long.MAX_VALUE, CheckpointSettings.DEFAULT.minLogBytes());
+    createFeed(Duration.ofHours(1));
+    cluster.runFor(Duration.ofSeconds(1));
+    var commit =
+        client.commitConditionally(
+            OPTIONS,
+            List.of(),
+            writes -> writes.put(Key.of(ScenarioClient.TABLE, "a"), new byte[SPLIT_VALUE_BYTES]));
+    if (interruptsUpload) {
+      cluster.waitUntil(() -> getReader().getMetric("replay_part_bytes") > 0, RECOVERY_TIMEOUT);
+      cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::kill);
+      cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::start);
+    }
+    cluster.waitForResult(commit);
+    commitSales(/* count= */ 10, /* valueBytes= */ 20_000);
+    cluster.runFor(Duration.ofSeconds(1));
+    acknowledgePosition(cluster.waitForResult(client.fetchLatestPosition(OPTIONS)).value());
+    cluster.runFor(Duration.ofSeconds(1));
+    return fetchUsage().heldBytes();
+  }
+
   private void startCluster(long diskBytes) {
+    startCluster(diskBytes, /* minLogBytes= */ 256 << 10);
+  }
+
+  private void startCluster(long diskBytes, long minLogBytes) {
     ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
     NodeSettings defaults = NodeSettings.DEFAULT;
     var checkpoints =
         new CheckpointSettings(
-            /* minLogBytes= */ 256 << 10,
+            minLogBytes,
             CheckpointSettings.DEFAULT.maxReplayBytes(),
             /* stepBytes= */ 1 << 10,
             CheckpointSettings.DEFAULT.minBytesPerSecond(),

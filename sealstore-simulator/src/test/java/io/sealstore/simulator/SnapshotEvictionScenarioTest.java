@@ -85,6 +85,29 @@ class SnapshotEvictionScenarioTest {
         .isEmpty();
   }
 
+  /** The only overwritten partition has one byte. */
+  @Test
+  void keepsSnapshotAfterOneOverwriteDuringBulkLoad() {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0).withProductionSizes();
+    long limitBytes = RECORD_COUNT * RECORD_BYTES / 4;
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withSettings(spec.settings().withReaderMemoryLimit(limitBytes)))) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(RECORD_COUNT, 1);
+      AsyncTransaction transaction =
+          client
+              .getApi()
+              .beginTransaction(TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1)));
+      cluster.waitForResult(transaction.get(Key.of("seats", "a")));
+
+      client.commitRecord(RECORD_COUNT, 1);
+      insertRecords(cluster, client, /* fromIndex= */ 0);
+
+      assertThat(cluster.waitForResult(transaction.get(Key.of("seats", "b")))).isEmpty();
+    }
+  }
+
   private static void insertRecords(
       SimulatedCluster cluster, ScenarioClient client, int fromIndex) {
     for (int index = fromIndex; index < fromIndex + RECORD_COUNT / 2; index++) {

@@ -169,7 +169,7 @@ class SpaceLimitScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "the space of a checkpoint is closed to deletes, even if no checkpoint fits",
+      value = "full-disks-refuse-deletes: the reserve is closed even if no checkpoint fits",
       withExceptions = AssertionError.class)
   void deletesRecordWithLessThanOneCheckpointFree() {
     try (var cluster = startOnSharedFileSystem(SPEC, 6, /* hasBudget= */ true)) {

@@ -321,9 +321,10 @@ final class KeyChecker {
           keyDeletions.stream()
               .anyMatch(deletion ->
                   deletion.startNanos < call.endNanos && deletion.endNanos > call.startNanos);
+      // The deletion of a key ends its lifetime.
       checker.report(
-          "FORGOTTEN_WITHIN_LIFETIME",
-          "overlapsDeletion=" + overlapsDeletion + formatCalls(calls) + call);
+          overlapsDeletion ? "NOTE_FORGOTTEN_AFTER_DELETION" : "FORGOTTEN_WITHIN_LIFETIME",
+          formatCalls(calls) + call);
     }
     Long position = checker.commitPositions.get(call);
     boolean hasIgnoredKey =

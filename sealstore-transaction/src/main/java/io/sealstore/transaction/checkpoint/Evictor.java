@@ -44,6 +44,9 @@ final class Evictor {
 
   private static final double SCANNED_SHARE = 1.0 / 32;
 
+  /** Up to this share of the cache size, overwritten partitions stay for their snapshots. */
+  private static final double OVERWRITTEN_SHARE = 1.0 / 32;
+
   /** The pause after such a pass, per step, leaves it 5% of the time. */
   private static final long PAUSE_NANOS_PER_STEP = 10 * Timing.STEP_DELAY_NANOS;
 
@@ -525,7 +528,8 @@ final class Evictor {
 
   /** Evicting a recently overwritten partition ends the snapshots before the write. */
   private boolean mayRaiseHorizon() {
-    return lacksOldPartitions || usedBytes > MAX_DIRTY_SHARE * settings.cacheBytes();
+    return (lacksOldPartitions || usedBytes > MAX_DIRTY_SHARE * settings.cacheBytes())
+        && kept.getOverwrittenBytes() > OVERWRITTEN_SHARE * settings.cacheBytes();
   }
 
   private void finishPass() {

@@ -11,6 +11,7 @@ final class KeptPartitions {
   private final long[] dirtyBytesByBucket = new long[BucketRange.BUCKET_COUNT];
   private final long[] unusedDirtyBytesByBucket = new long[BucketRange.BUCKET_COUNT];
   private final long[] dueBytesByBucket = new long[BucketRange.BUCKET_COUNT];
+  private final long[] overwrittenBytesByBucket = new long[BucketRange.BUCKET_COUNT];
 
   /** The buckets with a partition that no checkpoint, purge or end of a read makes evictable. */
   private final BitSet unevictableBuckets = new BitSet();
@@ -18,6 +19,7 @@ final class KeptPartitions {
   private long dirtyBytes;
   private long unusedDirtyBytes;
   private long dueBytes;
+  private long overwrittenBytes;
 
   void recordSweep(EvictionSweep sweep) {
     int bucket = sweep.getBucket();
@@ -27,6 +29,8 @@ final class KeptPartitions {
     unusedDirtyBytesByBucket[bucket] = sweep.getUnusedDirtyBytes();
     dueBytes += sweep.getDueBytes() - dueBytesByBucket[bucket];
     dueBytesByBucket[bucket] = sweep.getDueBytes();
+    overwrittenBytes += sweep.getOverwrittenBytes() - overwrittenBytesByBucket[bucket];
+    overwrittenBytesByBucket[bucket] = sweep.getOverwrittenBytes();
     unevictableBuckets.set(bucket, sweep.hasUnevictablePartition());
   }
 
@@ -47,6 +51,11 @@ final class KeptPartitions {
 
   long getDueBytes(int bucket) {
     return dueBytesByBucket[bucket];
+  }
+
+  /** Returns the size of the clean partitions whose eviction would end snapshots. */
+  long getOverwrittenBytes() {
+    return overwrittenBytes;
   }
 
   /**

@@ -34,6 +34,7 @@ public final class EvictionSweep {
   private long dirtyBytes;
   private long unusedDirtyBytes;
   private long dueBytes;
+  private long overwrittenBytes;
   private boolean hasUnevictablePartition;
   private boolean hasPartitionInUse;
   private int visitCount;
@@ -76,6 +77,11 @@ public final class EvictionSweep {
   /** Returns the size of the passed partitions that stay only for their purges. */
   public long getDueBytes() {
     return dueBytes;
+  }
+
+  /** Returns the size of the passed partitions that stay only for the snapshots before a write. */
+  public long getOverwrittenBytes() {
+    return overwrittenBytes;
   }
 
   /** Returns whether it has passed a partition of a system table, or one that is too large. */
@@ -194,6 +200,10 @@ public final class EvictionSweep {
           partitions.addDueTime(hash, minExpiryMillis);
         }
       }
+    } else if (!isInUse
+        && maxVersion <= rule.idleSnapshot()
+        && maxOverwritePosition > store.getHorizon()) {
+      overwrittenBytes += sizeBytes;
     }
   }
 

@@ -168,7 +168,7 @@ class ConflictFilterTest {
 
   @Test
   @ExpectedToFail(
-      value = "the filter passes every resubmission, whatever its check costs in replay",
+      value = "unbounded-replay-work: the filter passes every resubmission, whatever it costs",
       withExceptions = AssertionError.class)
   void limitsResubmissionsWithExpensiveRangeChecks() {
     for (int index = 0; index < 20; index++) {

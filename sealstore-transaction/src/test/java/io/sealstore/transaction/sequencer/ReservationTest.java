@@ -340,7 +340,7 @@ class ReservationTest {
 
   @Test
   @ExpectedToFail(
-      value = "the estimate assumes that the next turns are as slow as the last 16",
+      value = "hot-key-queue-refusals: the next turns count as slow as the last 16",
       withExceptions = AssertionError.class)
   void refusesNobodyIfTurnsBecomeFaster() {
     for (long id = 1; id <= 500; id++) {
