@@ -14,3 +14,4 @@
 **Cost.** If such a disk hangs, `/ready` fails after 90 s instead of 70 s at most. `status` still reports each stall.
 
 **Test.** `SlowSpareScenarioTest.reportsNoStallForProbeOfSlowIdleSpare`. `keepsSlowIdleSpareReady` replaces an expected failure that demanded no stall at all, and `failsReadinessOfSlowSpareWhoseDiskHangs` bounds the exemption. Their tasks have a fixed duration, because random ones stall only in some seeds.
+`SlowDiskReadinessScenarioTest` checks the layout role too, and that a member of a stripe has no exemption.
