@@ -182,12 +182,13 @@ public final class EvictionSweep {
         return;
       }
     }
+    boolean isIdle = !isInUse && maxVersion <= rule.idleSnapshot();
     if (maxVersion > cleanSnapshot || hashesWithDeletes.contains(hash)) {
       dirtyBytes += sizeBytes;
       unusedDirtyBytes += isInUse ? 0 : sizeBytes;
     } else if (isDue && dueBytes < rule.maxDueBytes()) {
       dueBytes += sizeBytes;
-    } else if (!isInUse && maxVersion <= rule.idleSnapshot() && isOldEnough(rule)) {
+    } else if (isIdle && isOldEnough(rule)) {
       store.discardSnapshotsBelow(maxOverwritePosition);
       evictedDigest = 0;
       heads.forEach(
@@ -200,9 +201,7 @@ public final class EvictionSweep {
           partitions.addDueTime(hash, minExpiryMillis);
         }
       }
-    } else if (!isInUse
-        && maxVersion <= rule.idleSnapshot()
-        && maxOverwritePosition > store.getHorizon()) {
+    } else if (isIdle && maxOverwritePosition > store.getHorizon()) {
       overwrittenBytes += sizeBytes;
     }
   }
