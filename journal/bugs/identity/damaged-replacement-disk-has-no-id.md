@@ -1,6 +1,6 @@
 # damaged-replacement-disk-has-no-id
 
-**Open.** One node stays down, and nothing is lost. **Found by** simulator seed 2326 on `b200a79f`.
+**A limit of the design.** One node stays down, and nothing is lost. **Found by** simulator seed 2326 on `b200a79f`.
 
 **How it showed.** A storage node of a cluster with f=2 exited at its start with "the data directory holds a log without an id".
 
@@ -15,6 +15,6 @@ No state file and no readable entry named a log. `OwnerFile.readLogIdOfRoles` re
 ([former-disk-unreadable-at-admission](former-disk-unreadable-at-admission.md)). The simulator counts the exit as an unexpected exception.
 
 **Fix.** None, because it takes independent damage to three files of a new disk. The error names the remedy, which is an empty data directory.
-The simulator's operator could apply it, as it does for a refused disk of a former log.
+In random runs, the simulator's operator now applies it, so the rest of such a run is checked. It does so only for this error, on a disk with an unreadable sector and without an undamaged `owner` file.
 
-**Test.** None. `scripts/simulate --seed 2326` reproduces it on that commit.
+**Test.** `DamagedNewDiskScenarioTest.refusesUnreadableLogFileWithoutOwnerFile` has the refusal and the remedy. The seed reproduces the case only on that commit.

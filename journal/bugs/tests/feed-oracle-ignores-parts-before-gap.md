@@ -1,6 +1,6 @@
 # feed-oracle-ignores-parts-before-gap
 
-**Open,** in the simulator's oracle. **Found by** seed 2272 on `b200a79f`.
+**Fixed,** in the simulator's oracle. **Found by** seed 2272 on `b200a79f`.
 
 **How it showed.** "position=532:4095 was refused although a named feed holds the log after position=219:0".
 
@@ -14,6 +14,8 @@ The refusal is right: the feed was overtaken, and no change was skipped silently
 
 `ADVANCE` is only one step of a restore. A real restore sets its fence first and raises it to the end of the gap (rule 12), so a record that was pending before the gap does not commit after it.
 
-**Fix.** None was made. The oracle should also accept a refusal if a commit after the position has a part below a gap. Accepting every gap above the feed's position would be too weak, because an overtaken feed still holds the log after the gap.
+**Fix.** `NamedFeedOwner.isOvertakenByGap` also accepts a refusal if a split batch after the position has a part below a gap. Accepting every gap above the feed's position would be too weak, because an overtaken feed still holds the log after the gap.
 
-**Test.** None. `scripts/simulate --seed 2272` reproduces it on that commit.
+**Still lenient.** After one report of full disks, the oracle accepts every refusal. A reader acts on such a report until it expires by its own clock, which the faults delay and stop, so the oracle cannot tell from the messages when that ends.
+
+**Test.** `NamedFeedOwnerTest`. The seed reproduces the case only on that commit.

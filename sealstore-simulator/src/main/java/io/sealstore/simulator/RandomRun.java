@@ -3,6 +3,7 @@ package io.sealstore.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.fault.FaultInjector;
 import io.sealstore.simulator.fault.LastingFaults;
 import io.sealstore.simulator.fault.ReaderFaults;
@@ -25,6 +26,8 @@ public final class RandomRun {
   private static final int OVERTAKEN_RESTORE_PERIOD = 10;
   private static final int COUNTER_LIMIT_PERIOD = 21;
   private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
+
+  private static final Duration BOOTSTRAP_REMEDY_DELAY = Duration.ofSeconds(20);
 
   private static final long FILE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -50,6 +53,7 @@ public final class RandomRun {
       if (simulation.drawBoolean(FORMER_LOG_RATE)) {
         startAfterFormerLog(cluster);
       }
+      cluster.getNodes().forEach(SimulatedNode::allowEmptyingOfDiskWithoutId);
       setUp.accept(cluster);
       if (simulation.drawBoolean(CLOCK_DRIFT_RATE)) {
         simulation.countPath("fault_clock_drift", 1);
@@ -103,6 +107,7 @@ public final class RandomRun {
     }
     cluster.runFor(Duration.ofMillis(simulation.drawLogUniform(1500, 12_000)));
     injector.stopFaults();
+    scheduleBootstrapRemedy(cluster);
     if (exceedsTolerance && waitForHealingOrRefusal(cluster)) {
       simulation.countPath("run_unhealed_beyond_tolerance", 1);
       return;
@@ -128,6 +133,29 @@ public final class RandomRun {
       new ReaderFaults(cluster).exceedCounterLimit();
       checkHealing(cluster, workload);
     }
+  }
+
+  /** Empties each unreadable disk for which the bootstrap still waits, as the manual says. */
+  static void scheduleBootstrapRemedy(SimulatedCluster cluster) {
+    Simulation simulation = cluster.getSimulation();
+    for (SimulatedNode node : cluster.getNodes(Role.STORAGE)) {
+      if (isUnreadableBeforeBootstrap(cluster, node)) {
+        simulation.schedule(
+            BOOTSTRAP_REMEDY_DELAY.toNanos(),
+            () -> {
+              if (isUnreadableBeforeBootstrap(cluster, node)
+                  && !node.getHealth().storage().isStorageReady()) {
+                simulation.countPath("node_replaced_disks_before_bootstrap", 1);
+                node.replaceDirectory(new SimulatedDirectory(simulation));
+                node.start();
+              }
+            });
+      }
+    }
+  }
+
+  private static boolean isUnreadableBeforeBootstrap(SimulatedCluster cluster, SimulatedNode node) {
+    return !cluster.getLayout().isBootstrapped() && node.getDirectory().hasUnreadableSector();
   }
 
   private static void overtakeRestore(SimulatedCluster cluster, Workload workload) {

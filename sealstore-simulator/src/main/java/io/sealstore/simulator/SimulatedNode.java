@@ -53,6 +53,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedDirectory unmountedDirectory;
 
   private boolean hasHadMemoryLimit;
+  private boolean isDiskWithoutIdEmptied;
   private @Nullable Class<? extends Throwable> expectedFailureType;
   private LongSupplier diskDelayNanos;
   private @Nullable NodeContext context;
@@ -245,6 +246,11 @@ public final class SimulatedNode {
     expectedFailureType = type;
   }
 
+  /** Lets the operator empty a disk that is refused for a read error and damaged owner files. */
+  void allowEmptyingOfDiskWithoutId() {
+    isDiskWithoutIdEmptied = true;
+  }
+
   public void setDiskLatency(long latencyNanos) {
     diskDelayNanos = createRandomDelay(simulation, latencyNanos);
   }
@@ -331,9 +337,22 @@ public final class SimulatedNode {
         kill();
         scheduleRestart();
       }
+    } else if (isDiskWithoutIdEmptied
+        && failure.toString().contains("a log without an id")
+        && mayHideLogId()) {
+      simulation.countPath("node_replaced_disks_without_id", 1);
+      replaceDirectory(new SimulatedDirectory(simulation));
+      scheduleRestart();
     } else {
       simulation.reportFailure(Property.NO_EXCEPTION.createViolation("node=" + getId(), failure));
     }
+  }
+
+  /** Rule 15 refuses a directory with a read error unless a file names its log. */
+  private boolean mayHideLogId() {
+    return directory.hasUnreadableSector()
+        && !directory.hasUndamagedFile("owner")
+        && !directory.hasUndamagedFile("owner.copy");
   }
 
   private void scheduleRestart() {

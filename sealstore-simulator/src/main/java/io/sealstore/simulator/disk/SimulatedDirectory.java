@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,6 +30,7 @@ public final class SimulatedDirectory implements Directory {
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
+  private final Set<String> damagedNames = new HashSet<>();
   private List<SimulatedDirectory> fileSystem = List.of(this);
 
   private long capacityBytes = UNLIMITED_BYTES;
@@ -119,6 +122,15 @@ public final class SimulatedDirectory implements Directory {
     return isDamaged;
   }
 
+  /** Returns whether the file {@code name} exists, and no random damage has hit that name. */
+  public boolean hasUndamagedFile(String name) {
+    return files.containsKey(name) && !damagedNames.contains(name);
+  }
+
+  public boolean hasUnreadableSector() {
+    return files.values().stream().anyMatch(SimulatedFile::hasUnreadableSector);
+  }
+
   public boolean hasDurableFile(String name) {
     return durableFiles.containsKey(name) && files.containsKey(name);
   }
@@ -129,6 +141,7 @@ public final class SimulatedDirectory implements Directory {
     files.forEach((name, file) -> copy.files.put(name, file.createCopy()));
     copy.durableFiles.putAll(copy.files);
     copy.isDamaged = isDamaged;
+    copy.damagedNames.addAll(damagedNames);
     return copy;
   }
 
@@ -302,6 +315,7 @@ public final class SimulatedDirectory implements Directory {
               : contentSize - (int) simulation.drawLogUniform(1, contentSize);
       simulation.writeTrace("damage file=" + name + " position=" + position);
       isDamaged = true;
+      damagedNames.add(name);
       damage.applyDamage(name, file, position);
     }
   }

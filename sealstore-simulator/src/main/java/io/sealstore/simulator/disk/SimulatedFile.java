@@ -158,6 +158,10 @@ final class SimulatedFile {
     unreadableSectors.set(position / SECTOR_BYTES);
   }
 
+  boolean hasUnreadableSector() {
+    return !isReadable(0, size);
+  }
+
   void endReadErrors() {
     unreadableSectors.clear();
   }

@@ -9,6 +9,7 @@ import io.sealstore.Position;
 import io.sealstore.StoredFeed;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.inspect.FeedChanges;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
@@ -17,11 +18,17 @@ import io.sealstore.simulator.SimulatedClient;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.oracle.LogOracle;
 import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.EntryKind;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * Creates a named feed, and acknowledges it rarely. The log after the highest position that it has
@@ -33,6 +40,9 @@ final class NamedFeedOwner {
           "workload",
           ChangeFilter.ofTables(List.of(KeySpace.TABLE)),
           Duration.ofDays(1).toMillis());
+
+  private static final Set<EntryKind> SPLIT_KINDS =
+      Set.of(EntryKind.PAYLOAD_PART, EntryKind.SPLIT_BATCH);
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -71,18 +81,44 @@ final class NamedFeedOwner {
     }
   }
 
-  private boolean mayBeOvertaken(long position) {
-    long sizeBytes = 0;
-
-    for (long offset = 1; offset < cluster.getLogOracle().getHistoryEndOffset(); offset++) {
-      LogOracle.Decision decision = cluster.getLogOracle().getDecision(offset);
-      if (decision.epoch() == Layout.NONE.epoch() && offset >= Position.getOffset(position + 1)) {
-        return true;
+  /** Returns whether a gap lies after {@code position}, or after a part of a later split batch. */
+  static boolean isOvertakenByGap(List<LogOracle.Decision> decisions, long position) {
+    long fromOffset = Position.getOffset(position + 1);
+    Map<Long, Long> firstOffsetsByUploadId = new HashMap<>();
+    var batch = new BatchEntry(BucketRange.ALL);
+    long gapOffset = 0;
+    for (LogOracle.Decision decision : decisions) {
+      long offset = decision.offset();
+      byte[] entry = decision.entry();
+      if (decision.epoch() == Layout.NONE.epoch()) {
+        gapOffset = offset;
+      } else if (entry != null && SPLIT_KINDS.contains(EntryKind.of(entry))) {
+        batch.decodeEntry(entry);
+        long firstOffset =
+            firstOffsetsByUploadId.merge(batch.getPartReference().uploadId(), offset, Math::min);
+        if (batch.getKind() == EntryKind.SPLIT_BATCH
+            && offset >= fromOffset
+            && firstOffset < gapOffset) {
+          return true;
+        }
       }
+    }
+    return gapOffset > 0 && gapOffset >= fromOffset;
+  }
+
+  private boolean mayBeOvertaken(long position) {
+    LogOracle log = cluster.getLogOracle();
+    List<LogOracle.Decision> decisions =
+        LongStream.range(Layout.FIRST_OFFSET, log.getHistoryEndOffset())
+            .mapToObj(log::getDecision)
+            .toList();
+    long sizeBytes = 0;
+    for (LogOracle.Decision decision : decisions) {
       byte[] entry = decision.entry();
       sizeBytes += entryOverheadBytes + (entry == null ? 0 : entry.length);
     }
-    return sizeBytes > minCapacityBytes / 2
+    return isOvertakenByGap(decisions, position)
+        || sizeBytes > minCapacityBytes / 2
         || simulation.getNanoTime() - startNanos
             > MILLISECONDS.toNanos(DEFINITION.retentionMillis()) / 2;
   }
