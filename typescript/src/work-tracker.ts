@@ -17,6 +17,8 @@ const RACE_FRAME = /\.(race|any) \(<anonymous>\)/;
 
 const CATCH_FRAME = /\.catch \(<anonymous>\)/;
 
+const EXECUTOR_FRAME = /new Promise \(<anonymous>\)/;
+
 /** Web streams, and thus fetch, keep promises for events that may never occur. */
 const WEB_STREAM_FRAME = /node:internal\/(webstreams|deps\/undici)|eosWeb/;
 
@@ -119,14 +121,17 @@ export class WorkTracker {
     // The result of a race has no parent. While it is pending, no argument of that call has lost.
     const undecidedCalls = new Set(raceStates.filter((state) => !state.parent).map(formatCall));
     const loserStates = raceStates.filter((state) => !undecidedCalls.has(formatCall(state)));
-    return loserStates.length === 0 ? states : excludeLosers(states, loserStates, this.#listEndedCalls());
+    if (loserStates.length === 0) {
+      return states;
+    }
+    // A function that has returned a pending promise counts as settled, but its continuations are still pending.
+    const openStates = new Set([...this.#pendingStates].flatMap((state) => [state, findState(state.parent) ?? state]));
+    return excludeLosers(states, loserStates, this.#listEndedCalls(openStates), createOpenCallTest(openStates));
   }
 
-  #listEndedCalls(): EndedCall[] {
-    // A function that has returned a pending promise counts as settled, but its continuations are still pending.
-    const awaitedStates = new Set([...this.#pendingStates].map((state) => findState(state.parent)));
+  #listEndedCalls(openStates: Set<PromiseState>): EndedCall[] {
     return this.#settlements
-      .filter(({ state }) => !awaitedStates.has(state) && isAsyncFunctionResult(state))
+      .filter(({ state }) => !openStates.has(state) && isAsyncFunctionResult(state))
       .map(({ state, settler, lastIndex }) => {
         const awaitStates = settler ? listAncestors(settler, "creator", state.index + 1) : [];
         return {
@@ -192,11 +197,27 @@ export class WorkTracker {
   }
 }
 
+/** Returns whether a promise is open, or may be a part of an async function or an executor whose result is open. */
+function createOpenCallTest(openStates: Set<PromiseState>): (state: PromiseState) => boolean {
+  const results = [...openStates].filter((state) => !state.parent);
+  const asyncResults = results.filter(isAsyncFunctionResult);
+  return (state) =>
+    openStates.has(state) ||
+    (EXECUTOR_FRAME.test(String(state.stack)) ? results : asyncResults).some(
+      (result) => result.creator === state.creator && result.index < state.index,
+    );
+}
+
 /**
  * Each of `loserStates` is a race's continuation of a pending argument. No hook shows what an async function awaits, so
- * a loser includes all that was created in the same step, except by `endedCalls`, such as the winner and the caller.
+ * a loser includes all in the same step that `isInOpenCall`, except what `endedCalls`, such as the winner, have created.
  */
-function excludeLosers(states: PromiseState[], loserStates: PromiseState[], endedCalls: EndedCall[]): PromiseState[] {
+function excludeLosers(
+  states: PromiseState[],
+  loserStates: PromiseState[],
+  endedCalls: EndedCall[],
+  isInOpenCall: (state: PromiseState) => boolean,
+): PromiseState[] {
   const endedAwaitStates = new Set(endedCalls.flatMap((call) => call.awaitStates));
   const steps = loserStates.map((loser) => createStep(loser, loser));
   const isInStep = (state: PromiseState) =>
@@ -206,7 +227,8 @@ function excludeLosers(states: PromiseState[], loserStates: PromiseState[], ende
         containsState(step, state) &&
         step.caller !== state &&
         !endedCalls.some((call) => containsState(call, state) && !containsState(call, step.state)),
-    );
+    ) &&
+    isInOpenCall(state);
   const isHandlerOfLoser = (state: PromiseState) =>
     loserStates.some(
       (loser) => loser.parent === state.parent && (state.index <= loser.index || isCreatedBy(state, CATCH_FRAME)),

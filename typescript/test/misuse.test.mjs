@@ -183,6 +183,10 @@ const PRICE_LOOKUPS = {
     const lookUpPrice = async () => await Promise.race([fetchPrice(), sleepLong().then(throwTimeout)]);
     return Promise.race([lookUpPrice(), sleepLong().then(throwTimeout)]);
   },
+  "an executor that continues": () => {
+    const timeout = new Promise((_, reject) => setTimeout(1).then(() => void sleepLong().then(reject)));
+    return Promise.race([setTimeout(20, "80"), timeout]);
+  },
   "an event": () => Promise.race([fetchPrice(), once(new EventEmitter(), "close")]),
   "two fetches": () => Promise.any([fetch(`${GATEWAY_URL}/ready`), fetch(`${GATEWAY_URL}/ready`)]).then(fetchPrice),
   "a caught error of a loop": async () => {
@@ -218,6 +222,37 @@ for (const readCount of [0, 1, 2]) {
 
     await assert.rejects(
       client.runTransaction((transaction) => Promise.race([transfer(transaction), sleepLong().then(throwTimeout)])),
+      /must await all of its work/,
+    );
+
+    assert.deepEqual(await client.getRecords([from, to]), [undefined, undefined]);
+  });
+}
+
+/** Each ends with the promise of `transfer`, without an `await`. */
+const RETURNING_WINNERS = {
+  "an async function": async (read, transfer) => {
+    await read();
+    return transfer();
+  },
+  "a handler": (read, transfer) => read().then(() => transfer()),
+};
+
+for (const [name, startWinner] of Object.entries(RETURNING_WINNERS)) {
+  test(`commits nothing if an await is missing in a call that ${name} returns to a race`, async (context) => {
+    stopClock(context);
+    const client = connectClient(context);
+    const [from, to] = ["from", "to"].map(createPartition().createKey);
+
+    await assert.rejects(
+      client.runTransaction((transaction) => {
+        const transfer = async () => {
+          await transaction.get(to);
+          transaction.put(from, "-5");
+          setTimeout(200).then(tryCall(() => transaction.put(to, "5")));
+        };
+        return Promise.race([startWinner(() => transaction.get(from), transfer), sleepLong().then(throwTimeout)]);
+      }),
       /must await all of its work/,
     );
 
