@@ -18,5 +18,6 @@ This only turns losers into work, so it cannot hide a missing `await` that was s
 Node 20 and 24 agree. In the 17 further misses, the timeout is an async function that starts before the winner, in the same step. No hook shows which of the two owns an `await`.
 
 **Cost.** Of 13 other kinds of loser, two now delay the commit by 1 s: the `next()` of an async generator that has passed an `await`, and a promise whose resolver is called by a detached chain outside its executor.
+Like any other work, they fail the transaction only if they use it after its end.
 
 **Tests.** In `misuse.test.mjs`, both cases of "… returns to a race" fail without the fix. The lookup with "an executor that continues" covers the rule for executors.
