@@ -67,3 +67,10 @@ because a probe read the rows of other keys, which were not prefetched. With tag
 
 The filter refuses a record with `SNAPSHOT_TOO_OLD`, and so causes its [refresh](../../docs/protocol.md#rule-8-verdicts-by-replay), if its ranges take over 1,024 steps or precede the filter's tables, or if a quarter of replay's table has been written since its snapshot.
 A validation is refreshed if it is too old or has over 2,048 reads.
+
+## Rules of version 0.5.0
+
+These follow the two conditions of a [refresh](../../docs/protocol.md#rule-8-verdicts-by-replay).
+
+3. A gateway refreshes a record once, when the filter refuses it with `SNAPSHOT_TOO_OLD`. It also refreshes a validation that is [too old or large](#parameters-of-version-040).
+4. After `SNAPSHOT_TOO_OLD` in the log, the client validates the reads once. If they are unchanged, it commits under a new id at the newer snapshot.

@@ -48,3 +48,20 @@ than that peak ([measured](../decisions/change-feed.md) on builds of 0.1.0). Com
 `scripts/benchmark lag` pauses a reader for 5M transactions at 75% of the capacity of `onsale`. On commit `94a35246`, with 10M records and the log in memory, it replayed 2.8 times as fast as the
 log grew (target: three), and caught up in 22 s. [The journal](fault-runs.md) has each run.
 An [independent audit](independent-audit-0.2.0.md) of that commit on 20 machines, with power losses, found no violated promise.
+
+## Version 0.4.0 on 32 CPUs
+
+```sh
+scripts/benchmark throughput shared --local-options "--shards 2 --gateways 7" --bench-options "--rate 410000 --warm-up 30 --duration 60"
+scripts/benchmark throughput shared --bench-options "--rate none --clients 16384 --connections 64 --warm-up 30 --duration 20"
+```
+
+Both have 40M records. The first is an open loop of 60,000 clients on 256 connections. `--data-directory /dev/shm` puts the log on `tmpfs`, where it is not durable. Each row is one run.
+
+| Load | Log | Commits/s | Refusals/s | Cold p50; p99, ms | Seconds within the objective |
+|---|---|--:|--:|---|---|
+| Open loop | Disk | 228,000 | 20,000 | 21; unbounded | 3 of 60 |
+| Open loop | `tmpfs` | 254,000 | 0 | 9; 37 | 39 of 60 |
+| Closed loop | `tmpfs` | 385,000 | 0 | 18; 50 | 0 of 20 |
+
+**Both goals are missed:** 250,000 commits/s on the disk within the objective, and a ceiling of 600,000.
