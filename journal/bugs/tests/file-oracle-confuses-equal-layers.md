@@ -9,6 +9,6 @@ The oracle took that for the return of a replaced layer, which it could not be b
 
 **Why nothing is lost.** A storage node deletes only an unlisted file below the list's lowest upload offset (rule 17). That offset was 745, and the file's was 754. The second writer also collects its own f+1 confirmations.
 
-**Fix.** A dropped file may return only if a manifest since the last list names it as the layer of new buckets. The check of the upload offset is unchanged, and the return of the same layer still fails.
+**Fix.** A dropped file may return only if a manifest since the last list names it as the empty layer of new buckets. The check of the upload offset is unchanged, and the return of the same layer still fails.
 
 **Test.** `FileOracleTest`.

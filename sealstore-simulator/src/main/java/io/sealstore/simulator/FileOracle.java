@@ -119,13 +119,16 @@ public final class FileOracle {
   }
 
   /**
-   * Returns whether only the later manifests name {@code file} as the layer of some buckets. The
-   * empty layers of different slices with one start offset are the same stored file.
+   * Returns whether only the later manifests name {@code file} as the empty layer of some buckets.
+   * The empty layers of different slices with one start offset are the same stored file.
    */
   static boolean hasNewWriter(
       StoredFile file, Set<CheckpointFile> earlierFiles, Set<CheckpointFile> allFiles) {
     return allFiles.stream()
-        .anyMatch(named -> named.stored().equals(file) && !earlierFiles.contains(named));
+        .anyMatch(named ->
+            named.plainBytes() == 0
+                && named.stored().equals(file)
+                && !earlierFiles.contains(named));
   }
 
   private Set<CheckpointFile> listNamedFiles(long lastOffset) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Power losses, damaged files and exchanged disks. */
 class DiskScenarioTest extends LoadedScenario {
@@ -176,7 +177,7 @@ class DiskScenarioTest extends LoadedScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "latent-damage", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "latent-damage", withExceptions = AssertionFailedError.class)
   void reportsDamageBeforeItIsRead() {
     cluster.pollUntil("the cluster is fully replicated", cluster::isFullyReplicated);
 

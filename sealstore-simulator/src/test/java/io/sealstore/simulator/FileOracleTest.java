@@ -28,6 +28,16 @@ class FileOracleTest {
     assertThat(FileOracle.hasNewWriter(REPLACED_FILE, Set.of(FIRST_LAYER), allFiles)).isFalse();
   }
 
+  @Test
+  void rejectsReturnOfNonemptyLayerUnderOtherBuckets() {
+    var otherLayer =
+        new CheckpointFile(
+            REPLACED_FILE, BucketRange.ofShard(1, 2), /* indexBytes= */ 20, /* plainBytes= */ 5);
+    var allFiles = Set.of(FIRST_LAYER, otherLayer);
+
+    assertThat(FileOracle.hasNewWriter(REPLACED_FILE, Set.of(FIRST_LAYER), allFiles)).isFalse();
+  }
+
   private static StoredFile createFile(long uploadOffset) {
     return new StoredFile(
         uploadOffset, /* stripeIndex= */ 0, /* sizeBytes= */ 25, new FileHash(1, 2));

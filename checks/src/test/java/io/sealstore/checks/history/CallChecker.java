@@ -141,14 +141,13 @@ final class CallChecker {
 
   /**
    * Returns whether this is the open bug expired-record-readable: a read with atPosition, at which
-   * full disks kept the record, or a pin did although log time had reached its expiry.
+   * a pin kept the record although log time had reached its expiry.
    */
   private boolean isKeptAtPosition(History.Call call, History.Read read, History.Row row) {
     long pinMillis = checker.logTimes.getPinMillis(read.getPartition(), row);
     return call.snapshotPosition != 0
-        && (Main.OPTIONS.containsKey("disk")
-            || (row.expiryMillis() + 1002 + pinMillis >= call.startMillis
-                && checker.logTimes.getLowerBound(call.snapshotPosition) >= row.expiryMillis()));
+        && row.expiryMillis() + 1002 + pinMillis >= call.startMillis
+        && checker.logTimes.getLowerBound(call.snapshotPosition) >= row.expiryMillis();
   }
 
   private static boolean isOverdue(History.Row row, History.Call call) {
