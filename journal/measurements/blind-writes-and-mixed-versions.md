@@ -15,4 +15,7 @@ It found `checks/reproductions/blind-delete-reads-all-values` and `checks/reprod
 
 Two further runs ended because a reader exited. The one that kept its logs shows an orderly stop just as the harness's shell ended, which sends `SIGHUP` to a process group with a paused member.
 
-Not traced: in another run of `checkpoint-revisions`, every put was refused for at least 7 s after a shard's readers had returned, and `table list` then timed out at a ping. One commit got `MEMORY_FULL` with a limit of 5 MiB.
+In another run of `checkpoint-revisions`, every put was refused for at least 7 s after a shard's readers had returned, and `table list` then timed out at a ping. One commit got `MEMORY_FULL` with a limit of 5 MiB, which was not traced.
+
+A developer (a model) repeated those steps, and got `OVERLOADED` for a reader's memory for about 4 s after the return. The blind writes of the outage exceed that memory, and each commit has a put into both shards, so this is `data-beyond-memory-collapses`.
+After an outage of 55 s, readers of 8 MiB caused 14 refusals, and readers of 256 MiB none. Commits resumed unaided in each run, and the timeout of `table list` did not recur.

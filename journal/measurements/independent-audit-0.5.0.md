@@ -58,3 +58,14 @@ The names are kinds of violation in `checks/history`. † marks checks that this
 - **A lagging named feed was overtaken** in seed 910, on disks of 400 MiB beside large commits, and not on those of 1,200 MiB. That fits its limit of space or `feed-overtaken-early`, but was not traced.
 
 A gateway that restarts while it cannot reach the log has no time with which to find overdue records. A script showed that it refuses even the `STALE` reads of an earlier client.
+
+## The leads, traced
+
+A developer (a model) repeated the runs afterwards. None of the leads is a new wrong answer.
+
+| Lead | Evidence | Result |
+|---|---|---|
+| The overdue read with `atPosition` | Seed 909 did not repeat it. With `faults=none delay=5 expiring=90`, 4 of 20,974 such reads had an overdue record, each with log time past the expiry and a reservation of its partition at that time. | A pin, so `expired-record-readable`. The original read cannot be checked any more. |
+| "Forgotten" within the lifetime | The call of seed 904 ran for 53 s, on a key that the workload deletes soon after its first use. Its history was not kept, so that deletion is inferred. | A deletion ends the lifetime, and the outcome was reported as unknown. The checker now prints a note if a deletion of that key overlapped the call, and still fails otherwise. |
+| Early ends of snapshots | With a log line in the sweep, seed 910 showed evictions of overwritten partitions of 136 bytes to 13 KB, while the load's inserts filled the memory. | A case that the known issue did not describe, and [now narrowed](../bugs/readers/eviction-shortens-snapshots.md). Readers of 10 MiB still end snapshots under this workload: 50 and 53 in 25 s without faults, against 63 and 66. |
+| The overtaken feed | Seed 910 repeated it. The disks were not full, and the feed counted 100.5 MB against a limit of 100.0 MB, from a mark at offset 234. The feed was at 1,867, and the next mark at 2,653. | [`feed-overtaken-early`](../bugs/feed/feed-overtaken-early.md): only pending parts suppress marks. Its description lacked interrupted large commits. |

@@ -13,7 +13,7 @@
 - A recently overwritten partition is evicted only if the shard's data exceeds the limit and a whole pass has not got below 96% otherwise, or above 112.5%. So data that fits keeps its snapshots as it did before eviction existed.
 - While recent inserts filled the memory, that still evicted every overwritten partition, even one of 200 bytes. An independent tester (a model) saw it [in an audit](../../measurements/independent-audit-0.5.0.md), after a bulk load.
   The sweeps now count the partitions that stay only for snapshots, and evict them only while they exceed a 32nd of the memory. The test is `keepsSnapshotAfterOneOverwriteDuringBulkLoad`.
-  A larger share was not tried: it must fit between the 95% at which checkpoints come sooner and the 100% at which puts slow down.
+  A larger share was not tried: it must fit between the 95% at which checkpoints come sooner and the 100% at which puts slow down. The audit's workload on readers of 10 MiB still ends snapshots. 120 further seeds of `MemoryPressureRun` passed.
 
 **What remains.** If the partitions that were overwritten within 33 s exceed that share of a full memory, their eviction still ends the older snapshots. The reader can only drop them, or refuse puts until the snapshots have ended.
 That would limit a shard to overwriting its memory limit once in 33 s, whether or not any old transaction is open. Keeping both needs old versions in the files, which is a new format.
