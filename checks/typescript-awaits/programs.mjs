@@ -44,7 +44,7 @@ function wrapWork(work) {
   return work;
 }
 
-/** The credit starts in a step of its own, so the known issue typescript-late-call-commits-part excuses nothing. */
+/** The credit starts in a step of its own, and never in the loser of a race. */
 function createSource(isAwaited) {
   const statements = Array.from({ length: chooseIndex(3) }, () => `await ${wrapWork(chooseItem(LOOKUPS))};`);
   const credit = isAwaited ? "await creditAccount()" : "creditAccount().catch(() => {})";
