@@ -7,6 +7,7 @@ import io.sealstore.protocol.message.FileMessage;
 import io.sealstore.protocol.message.FileMessage.FileData;
 import io.sealstore.protocol.message.FileMessage.FileStored;
 import io.sealstore.protocol.message.FileMessage.Inventory;
+import io.sealstore.protocol.message.FileMessage.InventoryRequest;
 import io.sealstore.protocol.message.FileMessage.ReadUpload;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
@@ -26,18 +27,18 @@ public final class FilePublisher {
   private final LogAppender appender;
   private final OnDemandTimer timer;
   private final List<Publication> publications = new ArrayList<>();
+  private long lastRequestId;
 
   public FilePublisher(NodeContext context, LogAppender appender) {
     this.context = context;
     this.environment = context.environment();
     this.appender = appender;
     this.timer = new OnDemandTimer(environment, this::retryPublications);
-    environment.addMessageHandler(
-        Inventory.class, (_, inventory) -> visitPublications(each -> each.addInventory(inventory)));
+    environment.addMessageHandler(Inventory.class, (_, inventory) -> handleInventory(inventory));
     environment.addMessageHandler(
         FileStored.class, (_, stored) -> visitPublications(each -> each.recordCopy(stored)));
     environment.addMessageHandler(ReadUpload.class, this::handleRead);
-    context.layouts().addListener(_ -> visitPublications(Publication::restartConfirmation));
+    context.layouts().addListener(_ -> handleLayout());
   }
 
   /**
@@ -54,9 +55,11 @@ public final class FilePublisher {
       long uploadOffset,
       List<UploadSource> sources,
       Function<List<StoredFile>, byte[]> createManifest) {
-    var publication = new Publication(context, appender, uploadOffset, sources, createManifest);
+    lastRequestId = environment.createRequestId();
+    var publication =
+        new Publication(context, appender, lastRequestId, uploadOffset, sources, createManifest);
     publications.add(publication);
-    publication.restartConfirmation();
+    requestInventories();
     timer.arm(Timing.RETRY_INTERVAL_NANOS);
     return publication;
   }
@@ -70,8 +73,32 @@ public final class FilePublisher {
     }
   }
 
+  /** One request serves all publications, because a reply lists every file of its node. */
+  private void requestInventories() {
+    if (publications.stream().anyMatch(each -> !each.isClosed() && !each.isPlaced())) {
+      var request = new InventoryRequest(lastRequestId);
+      context
+          .layouts()
+          .getLayout()
+          .stripes()
+          .forEach(stripe -> environment.sendToGroup(stripe, request));
+    }
+  }
+
+  private void handleInventory(Inventory inventory) {
+    if (inventory.requestId() <= lastRequestId) {
+      visitPublications(each -> each.addInventory(inventory));
+    }
+  }
+
+  private void handleLayout() {
+    visitPublications(Publication::restartConfirmation);
+    requestInventories();
+  }
+
   private void retryPublications() {
     visitPublications(Publication::retryRequests);
+    requestInventories();
     if (!publications.isEmpty()) {
       timer.arm(Timing.RETRY_INTERVAL_NANOS);
     }

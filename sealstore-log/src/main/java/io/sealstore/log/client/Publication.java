@@ -7,7 +7,6 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.StoredFile;
 import io.sealstore.protocol.message.FileMessage.FileStored;
 import io.sealstore.protocol.message.FileMessage.Inventory;
-import io.sealstore.protocol.message.FileMessage.InventoryRequest;
 import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
@@ -84,7 +83,10 @@ public final class Publication {
   private final long uploadOffset;
   private final List<UploadSource> sources;
   private final Function<List<StoredFile>, byte[]> createManifest;
-  private final long requestId;
+
+  /** The replies to earlier requests may predate this publication. */
+  private final long minRequestId;
+
   private final Map<Member, Long> availableBytesByMember = new HashMap<>();
 
   /** The members that have confirmed each file in the current epoch. */
@@ -99,6 +101,7 @@ public final class Publication {
   Publication(
       NodeContext context,
       LogAppender appender,
+      long minRequestId,
       long uploadOffset,
       List<UploadSource> sources,
       Function<List<StoredFile>, byte[]> createManifest) {
@@ -108,7 +111,7 @@ public final class Publication {
     this.uploadOffset = uploadOffset;
     this.sources = List.copyOf(sources);
     this.createManifest = createManifest;
-    this.requestId = environment.createRequestId();
+    this.minRequestId = minRequestId;
   }
 
   /** Ends the retries. A manifest that was sent can still be released. */
@@ -148,7 +151,7 @@ public final class Publication {
   }
 
   void addInventory(Inventory inventory) {
-    if (inventory.requestId() == requestId && !isPlaced()) {
+    if (inventory.requestId() >= minRequestId && !isPlaced()) {
       availableBytesByMember.put(inventory.replica(), inventory.availableBytes());
       if (hasInventories(Integer.MAX_VALUE)) {
         placeFiles();
@@ -167,7 +170,7 @@ public final class Publication {
     }
   }
 
-  private boolean isPlaced() {
+  boolean isPlaced() {
     return files.size() == sources.size();
   }
 
@@ -209,10 +212,7 @@ public final class Publication {
   }
 
   private void sendRequests() {
-    if (!isPlaced()) {
-      var request = new InventoryRequest(requestId);
-      getLayout().stripes().forEach(stripe -> environment.sendToGroup(stripe, request));
-    } else if (append == null) {
+    if (append == null) {
       holdersByFile.forEach((file, holders) ->
           getStripe(file)
               .selectNodeIds(member -> !holders.contains(member))

@@ -12,9 +12,12 @@ import io.sealstore.protocol.message.FileMessage.FileStored;
 import io.sealstore.protocol.message.FileMessage.Inventory;
 import io.sealstore.protocol.message.FileMessage.InventoryRequest;
 import io.sealstore.protocol.message.FileMessage.ReadFile;
+import io.sealstore.protocol.message.FileMessage.StoreFile;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,34 @@ class FileClientTest {
     assertThat(takeRequestedEpochs()).containsOnly(2L);
   }
 
+  /** An inventory costs a storage node time for each of its files. */
+  @Test
+  void repeatsOneInventoryRequestForAllPublications() {
+    List<InventoryRequest> requests = new ArrayList<>();
+    Set<StoredFile> offeredFiles = new HashSet<>();
+    var environment = storageNodes.getFirst().context.environment();
+    environment.addMessageHandler(InventoryRequest.class, (_, request) -> requests.add(request));
+    environment.addMessageHandler(StoreFile.class, (_, store) -> offeredFiles.add(store.file()));
+    int publicationCount = 50;
+    var publisher = new FilePublisher(client.context, new LogAppender(client.context));
+    for (int uploadOffset = 0; uploadOffset < publicationCount; uploadOffset++) {
+      publisher.publishFiles(uploadOffset, List.of(SOURCE), _ -> new byte[8]);
+    }
+    network.advanceTime(10);
+    requests.clear();
+
+    network.advanceTime(1000);
+    startEpoch(2);
+    network.advanceTime(10);
+    assertThat(requests.size()).isBetween(1, 11);
+
+    long requestId = requests.getLast().requestId();
+    sendInventories(requestId + 1);
+    assertThat(offeredFiles).as("after a reply to another incarnation").isEmpty();
+    sendInventories(requestId);
+    assertThat(offeredFiles).hasSize(publicationCount);
+  }
+
   @Test
   void readsFromFormerMemberIfMembersAreSilentOrLackFile() {
     answerReads(storageNodes.get(1), new byte[0]);
@@ -102,6 +133,15 @@ class FileClientTest {
     }
     new FilePublisher(client.context, new LogAppender(client.context))
         .publishFiles(FILE.uploadOffset(), List.of(SOURCE), _ -> new byte[8]);
+    network.advanceTime(10);
+  }
+
+  private void sendInventories(long requestId) {
+    for (TestNode node : storageNodes) {
+      Member member = Fixtures.createMember(node.getSelf().nodeId());
+      node.sendMessage(
+          client, new Inventory(requestId, 2, member, 0, 100, true, List.of(), List.of()));
+    }
     network.advanceTime(10);
   }
 
