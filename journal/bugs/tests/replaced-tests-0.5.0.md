@@ -4,11 +4,12 @@ An independent tester (a model), who wrote none of these changes, compared each 
 
 | Change | Verdict |
 |---|---|
-| The history checker's allowance (bb20de89) | **Weaker** with `disk=`, which excuses every overdue read with `atPosition`, even if no disk was full. Strict: delete that term. The allowance for pins is exact. |
-| Five rounds of `reportsDamageBeforeItIsRead` (85dd5e13) | The body is stricter, but the expected failure is **weaker**: `AssertionError` includes the timeout of a repair. Strict: `AssertionFailedError`. |
-| `FileOracle.hasNewWriter` (a0bffa1a) | **Wider** than its argument, which covers only empty layers. Strict: require `plainBytes() == 0`. The check of the upload offset is intact. |
+| The history checker's allowance (bb20de89) | With `disk=`, it excused every overdue read with `atPosition`, even if no disk was full. 7154d4f2 has deleted that term. The allowance for pins is exact. |
+| Five rounds of `reportsDamageBeforeItIsRead` (85dd5e13) | The body is stricter, but the expected failure also accepted the timeout of a repair. 7154d4f2 has narrowed it. |
+| `FileOracle.hasNewWriter` (a0bffa1a) | It was wider than its argument, which covers only empty layers. 7154d4f2 has narrowed it. The check of the upload offset is intact. |
 | `SimulatedNode.mayHideLogId` (09ebeb77) | **Wider** than the limit, which names only new disks. Strict: require that the directory was never in an epoch. |
 | `RandomRun.scheduleBootstrapRemedy` (09ebeb77) | **Wider** than the limit, because it includes log files. Strict: only a state or progress file. |
+| `KeyChecker`'s "forgotten" beside a deletion (08886e17) | Weaker than before, and as strict as the manual: the known issue `stopped-call-is-forgotten`. Only a deletion that covers the key, overlaps the call and was not refused counts. |
 | `NamedFeedOwner.isOvertakenByGap` (09ebeb77) | Exact. |
 | `keepsSlowIdleSpareReady` (eb5d80f8) | It lacked the layout role and members of a stripe. 8dd18821 has added both. |
 | `HttpFaultTest`'s pause case (277b2949) | As strict. It passes only with a resolved 504, and checks each 503. |
