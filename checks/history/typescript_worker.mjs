@@ -89,7 +89,7 @@ async function runProgram(request, attempts, transaction) {
 
 async function handleRequest(request, attempts) {
   if (request.resolve)
-    return { position: Number((await client.resolveOutcome(request.resolve)) ?? 0) };
+    return { position: String((await client.resolveOutcome(request.resolve)) ?? 0) };
   if (request.scanTable) {
     const records = [];
     const positions = new Set();
@@ -135,7 +135,7 @@ async function handleRequest(request, attempts) {
       : "COMMITTED";
   return {
     outcome,
-    position: Number(result.position ?? 0),
+    position: String(result.position ?? 0),
     storedResult: decodeValue(result.storedResult),
   };
 }

@@ -42,6 +42,8 @@ final class Cluster {
     int shard;
     volatile Process process;
     volatile boolean shouldRun;
+    volatile boolean isSuspended;
+    volatile String launcher = getInitialLauncher();
 
     int getPort() {
       return 7400 + 2 * index;
@@ -60,6 +62,17 @@ final class Cluster {
   final int tolerance = Main.getOption("tolerance", 1);
   int shardCount = Main.getOption("shards", 2);
   int stripeCount = Main.getOption("stripes", 2);
+
+  /** Returns the launcher of the release with which the cluster is created. */
+  static String getInitialLauncher() {
+    return Main.OPTIONS.containsKey("previous")
+        ? Main.OPTIONS.get("previous") + "/bin/sealstore"
+        : Main.launcher;
+  }
+
+  Path getLogFile(Node node) {
+    return directory.resolve("logs").resolve(node.id + ".log");
+  }
 
   void startCluster() throws Exception {
     Files.createDirectories(directory.resolve("logs"));
@@ -242,16 +255,14 @@ final class Cluster {
                 "--regid",
                 "" + (5000 + node.index),
                 "--clear-groups",
-                Main.launcher,
+                node.launcher,
                 "server",
                 "--config",
                 "" + clusterFile,
                 "--node",
                 node.id)
             .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(
-                    directory.resolve("logs").resolve(node.id + ".log").toFile()));
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile()));
     builder
         .environment()
         .put(
@@ -278,6 +289,7 @@ final class Cluster {
     Process process = builder.start();
     node.process = process;
     node.shouldRun = true;
+    node.isSuspended = false;
     var _ =
         process
             .onExit()
@@ -304,7 +316,7 @@ final class Cluster {
   void stopNodes(List<Node> targets, boolean isGraceful) throws Exception {
     for (Node node : targets) {
       node.shouldRun = false;
-      if (isGraceful) {
+      if (isGraceful && !node.isSuspended) {
         node.process.destroy();
       } else {
         node.process.destroyForcibly();
@@ -322,7 +334,10 @@ final class Cluster {
         "kill -"
             + signal
             + " "
-            + targets.stream().map(node -> "" + node.process.pid()).collect(Collectors.joining(" "))
+            + targets.stream()
+                .filter(node -> !node.isSuspended)
+                .map(node -> "" + node.process.pid())
+                .collect(Collectors.joining(" "))
             + " || true");
   }
 
@@ -354,7 +369,10 @@ final class Cluster {
     Process process =
         new ProcessBuilder(
                 Stream.of(
-                        List.of(Main.launcher),
+                        List.of(
+                            arguments[0].equals("bootstrap")
+                                ? getInitialLauncher()
+                                : Main.launcher),
                         List.of(arguments),
                         List.of("--config", "" + clusterFile, "--json"))
                     .flatMap(List::stream)

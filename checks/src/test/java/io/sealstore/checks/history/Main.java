@@ -3,11 +3,14 @@ package io.sealstore.checks.history;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientConnection;
 import io.sealstore.client.ClientPool;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
+import io.sealstore.client.TransactionOptions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
@@ -138,6 +142,7 @@ public final class Main {
             .collect(Collectors.joining(","));
     startJavaClients(config, seeds, delayMillis, addresses);
     startFillerWorkers(config);
+    startKeyFiller(config);
     ClientPool pool = ClientPool.open(config, 2);
     int connectionCount = getOption("connections", 6);
     for (int connectionIndex = 0; connectionIndex < connectionCount; connectionIndex++) {
@@ -236,6 +241,32 @@ public final class Main {
             });
       }
     }
+  }
+
+  /** Fills the readers with unrecorded idempotency keys, which expire and are never evicted. */
+  private static void startKeyFiller(ClientConfig config) throws Exception {
+    if (!OPTIONS.containsKey("keyfiller")) {
+      return;
+    }
+    SealstoreClient client = SealstoreClient.connect(config);
+    startWorker(
+        getOption("keyfiller", 0),
+        () -> {
+          IdempotencyKey key =
+              IdempotencyKey.of("filler/" + UUID.randomUUID()).withLifetime(Duration.ofSeconds(45));
+          try {
+            client.runTransaction(
+                TransactionOptions.DEFAULT.withIdempotencyKey(key),
+                tx -> {
+                  tx.put(io.sealstore.Key.of("filler", "keyed"), new byte[0]);
+                  tx.setStoredResult(Generator.createValue(key.name(), 60_000));
+                  return true;
+                });
+            countEvent("filler keys");
+          } catch (SealstoreException e) {
+            sleepMillis(200);
+          }
+        });
   }
 
   private static void runTest() throws Exception {

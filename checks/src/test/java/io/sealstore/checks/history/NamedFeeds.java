@@ -24,6 +24,7 @@ final class NamedFeeds {
   private final Generator generator;
   private long confirmedPosition;
   private long sentPosition;
+  private long previousSentPosition;
 
   private NamedFeeds(String name, Set<String> tables, String partitionPrefix, long seed)
       throws Exception {
@@ -118,9 +119,7 @@ final class NamedFeeds {
         if (generator.drawPercent(70)) {
           continue;
         }
-        sentPosition = Math.max(sentPosition, feed.getPosition().value());
-        confirmedPosition =
-            Math.max(confirmedPosition, feed.acknowledge(feed.getPosition()).value());
+        acknowledgeInJava(feed);
       }
     } catch (SealstoreException e) {
       if (e instanceof NotAppliedException refusal
@@ -128,6 +127,27 @@ final class NamedFeeds {
         Main.reportViolation("FEED_ERROR", "feed=" + name + " " + e);
       }
     }
+  }
+
+  private void acknowledgeInJava(NamedFeed feed) {
+    recordAcknowledgement(feed.getPosition().value());
+    try {
+      confirmedPosition = Math.max(confirmedPosition, feed.acknowledge(feed.getPosition()).value());
+    } catch (NotAppliedException e) {
+      discardAcknowledgement();
+      throw e;
+    }
+  }
+
+  private void recordAcknowledgement(long position) {
+    previousSentPosition = sentPosition;
+    sentPosition = Math.max(sentPosition, position);
+  }
+
+  /** A refused acknowledgement must never be stored, nor release any log. */
+  private void discardAcknowledgement() {
+    sentPosition = previousSentPosition;
+    Main.countEvent("refused acknowledgements");
   }
 
   /** Returns null after a failure. A null worker selects HTTP. */
@@ -155,6 +175,10 @@ final class NamedFeeds {
     }
     if (reason.equals("INVALID_REQUEST") || reply.path("outcome").asString("").equals("ERROR")) {
       Main.reportViolation("FEED_ERROR", "feed=" + name + " " + reply);
+    }
+    if (path.equals("acknowledge-feed")
+        && reply.path("outcome").asString("").equalsIgnoreCase("not_applied")) {
+      discardAcknowledgement();
     }
     return reply.has("outcome") ? null : reply;
   }
@@ -189,7 +213,7 @@ final class NamedFeeds {
       if (generator.drawPercent(70)) {
         continue;
       }
-      sentPosition = Math.max(sentPosition, position);
+      recordAcknowledgement(position);
       JsonNode reply =
           sendRequest(
               worker,

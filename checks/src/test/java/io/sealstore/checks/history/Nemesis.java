@@ -37,9 +37,12 @@ final class Nemesis {
   final Random random;
   final DiskFaults diskFaults = new DiskFaults(this);
 
+  private final OverlappingFaults overlappingFaults;
+
   Nemesis(Cluster cluster, long seed) {
     this.cluster = cluster;
     this.random = new Random(seed * 7919);
+    this.overlappingFaults = new OverlappingFaults(this);
   }
 
   static boolean usesSingleFaults() {
@@ -122,6 +125,7 @@ final class Nemesis {
       overlap.get();
       period.endMillis = System.currentTimeMillis();
     }
+    overlappingFaults.awaitSuspension();
     if (usesClocks()) {
       for (Cluster.Node node : cluster.nodes) {
         cluster.setClockOffset(node, 0);
@@ -182,6 +186,10 @@ final class Nemesis {
     faultCounts.merge(fault, 1, Integer::sum);
     if (VolatileDisks.FAULTS.contains(fault)) {
       VolatileDisks.injectFault(fault, random);
+      return;
+    }
+    if (OverlappingFaults.FAULTS.contains(fault)) {
+      overlappingFaults.injectFault(fault);
       return;
     }
     List<Cluster.Node> targets =

@@ -39,7 +39,12 @@ final class ScriptWorker {
             Cluster.usesTls() ? "" + Main.workDirectory.resolve("credentials") : ""));
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().put("PYTHONPATH", "" + Main.distributionDirectory.resolve("python"));
+    // The Python client is upgraded after the gateways.
+    builder
+        .environment()
+        .put(
+            "PYTHONPATH",
+            Main.OPTIONS.getOrDefault("previous", "" + Main.distributionDirectory) + "/python");
     Process process = builder.start();
     input = process.outputWriter(StandardCharsets.UTF_8);
     output = process.inputReader(StandardCharsets.UTF_8);
