@@ -142,7 +142,9 @@ public final class Main {
             .collect(Collectors.joining(","));
     startJavaClients(config, seeds, delayMillis, addresses);
     startFillerWorkers(config);
-    startKeyFiller(config);
+    for (int index = 0; index < getOption("keyfiller", 0); index++) {
+      startKeyFiller(SealstoreClient.connect(config));
+    }
     ClientPool pool = ClientPool.open(config, 2);
     int connectionCount = getOption("connections", 6);
     for (int connectionIndex = 0; connectionIndex < connectionCount; connectionIndex++) {
@@ -244,16 +246,12 @@ public final class Main {
   }
 
   /** Fills the readers with unrecorded idempotency keys, which expire and are never evicted. */
-  private static void startKeyFiller(ClientConfig config) throws Exception {
-    if (!OPTIONS.containsKey("keyfiller")) {
-      return;
-    }
-    SealstoreClient client = SealstoreClient.connect(config);
+  private static void startKeyFiller(SealstoreClient client) {
     startWorker(
-        getOption("keyfiller", 0),
+        20,
         () -> {
           IdempotencyKey key =
-              IdempotencyKey.of("filler/" + UUID.randomUUID()).withLifetime(Duration.ofSeconds(45));
+              IdempotencyKey.of("filler/" + UUID.randomUUID()).withLifetime(Duration.ofSeconds(75));
           try {
             client.runTransaction(
                 TransactionOptions.DEFAULT.withIdempotencyKey(key),

@@ -161,7 +161,9 @@ final class Observers {
 
   static void followMainFeed(SealstoreClient client) {
     Set<String> tables = new HashSet<>();
-    if (Main.OPTIONS.containsKey("filler") || Nemesis.usesSingleFaults()) {
+    if (Main.OPTIONS.containsKey("filler")
+        || Main.OPTIONS.containsKey("keyfiller")
+        || Nemesis.usesSingleFaults()) {
       tables.addAll(Generator.TABLES);
       tables.add("mark");
     }
