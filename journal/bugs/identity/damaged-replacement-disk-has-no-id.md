@@ -15,6 +15,6 @@ No state file and no readable entry named a log. `OwnerFile.readLogIdOfRoles` re
 ([former-disk-unreadable-at-admission](former-disk-unreadable-at-admission.md)). The simulator counts the exit as an unexpected exception.
 
 **Fix.** None, because it takes independent damage to three files of a new disk. The error names the remedy, which is an empty data directory.
-In random runs, the simulator's operator now applies it, so the rest of such a run is checked. It does so only for this error, on a disk with an unreadable sector and without an undamaged `owner` file.
+In random runs, the simulator's operator now applies it, so the rest of such a run is checked. It does so only for this error, on a disk that was never a member's, and has an unreadable sector and no undamaged `owner` file.
 
 **Test.** `DamagedNewDiskScenarioTest.refusesUnreadableLogFileWithoutOwnerFile` has the refusal and the remedy. The seed reproduces the case only on that commit.

@@ -10,7 +10,7 @@
 **Fix.** None. The bootstrap names the node, and the node's log names the file and a remedy. A new cluster's node can also start with an empty directory.
 In random runs, the simulator's operator now empties such a disk if there is still no epoch 20 s after the faults have ended.
 
-Scripted damage reproduces the wait with an unreadable state file, or with an unreadable progress file after the bootstrap's seal. An unreadable log file beside one truncated state, progress or log file no longer does.
+Scripted damage reproduces the wait with an unreadable state file. After the bootstrap's seal, so does an unreadable progress file, or an unreadable log file beside a deleted progress or log file. The operator empties no disk for a read error of a log file alone.
 
 **Rejected:** giving the file up whenever the directory has no log id. The bootstrap's seal is the start record for epoch 1, and is stored before the id. A transient read error on more than F such disks could then leave a decided epoch 1 that needs `declare-lost`.
 

@@ -155,7 +155,12 @@ public final class RandomRun {
   }
 
   private static boolean isUnreadableBeforeBootstrap(SimulatedCluster cluster, SimulatedNode node) {
-    return !cluster.getLayout().isBootstrapped() && node.getDirectory().hasUnreadableSector();
+    SimulatedDirectory directory = node.getDirectory();
+    // An unreadable log file costs the start record only together with a second damage.
+    return !cluster.getLayout().isBootstrapped()
+        && (directory.hasUnreadableSector(name -> name.matches("storage\\.(state|progress2?)"))
+            || (directory.hasUnreadableSector(name -> name.endsWith(".log"))
+                && directory.countDamages(name -> name.matches(".*\\.(log|progress2?)")) > 1));
   }
 
   private static void overtakeRestore(SimulatedCluster cluster, Workload workload) {

@@ -155,6 +155,9 @@ public final class SimulatedNode {
     context = started;
     simulation.writeTrace("start " + started.environment().getSelf());
     started.layouts().addListener(layoutObserver);
+    started
+        .layouts()
+        .addListener(layout -> recordMembership(layout, started.environment().getSelf()));
     var startedDisk = new SimulatedDisk(process, directory, () -> diskDelayNanos.getAsLong());
     disk = startedDisk;
     process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings(), abandonedLog));
@@ -348,9 +351,16 @@ public final class SimulatedNode {
     }
   }
 
+  private void recordMembership(Layout layout, Member self) {
+    if (layout.findStripeIndex(self) >= 0 || layout.layoutServers().isNamed(self)) {
+      directory.markAsMember();
+    }
+  }
+
   /** Rule 15 refuses a directory with a read error unless a file names its log. */
   private boolean mayHideLogId() {
-    return directory.hasUnreadableSector()
+    return !directory.wasMember()
+        && directory.hasUnreadableSector(_ -> true)
         && !directory.hasUndamagedFile("owner")
         && !directory.hasUndamagedFile("owner.copy");
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
@@ -56,8 +57,9 @@ class DamagedNewDiskScenarioTest extends UpgradeScenario {
   }
 
   /** The limit {@code unreadable-new-disk-blocks-bootstrap}, and its remedy. */
-  @Test
-  void bootstrapsOnceDiskWithUnreadableStartRecordIsEmptied() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bootstrapsOnceDiskWithUnreadableStartRecordIsEmptied(boolean isLogUnreadable) {
     try (var sealed = new SimulatedCluster(new Simulation(1), createSpec(/* spareCount= */ 1))) {
       MessageRule replies =
           sealed.getNetwork().holdMessages(sent -> sent.message() instanceof Sealed);
@@ -66,7 +68,13 @@ class DamagedNewDiskScenarioTest extends UpgradeScenario {
       assertThat(replies.getHeldMessages()).isNotEmpty();
       sealed.getNodes().forEach(SimulatedNode::losePower);
       replies.dropMessages();
-      sealed.getNode("storage-0").getDirectory().makeFileUnreadable("storage.progress");
+      SimulatedDirectory directory = sealed.getNode("storage-0").getDirectory();
+      if (isLogUnreadable) {
+        directory.makeSectorUnreadable(name -> name.matches("0+1-.*\\.log"));
+        directory.removeFile("storage.progress"::equals);
+      } else {
+        directory.makeFileUnreadable("storage.progress");
+      }
       sealed.getNodes().forEach(SimulatedNode::start);
       sealed.runFor(Duration.ofSeconds(10));
       assertThat(sealed.getLayout().isBootstrapped()).isFalse();

@@ -9,11 +9,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,7 +28,7 @@ public final class SimulatedDirectory implements Directory {
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
-  private final Set<String> damagedNames = new HashSet<>();
+  private final List<String> damagedNames = new ArrayList<>();
   private List<SimulatedDirectory> fileSystem = List.of(this);
 
   private long capacityBytes = UNLIMITED_BYTES;
@@ -42,6 +40,7 @@ public final class SimulatedDirectory implements Directory {
   private boolean hasDeviceCache;
   private boolean hasHadSpaceLimit;
   private boolean isDamaged;
+  private boolean wasMember;
 
   public SimulatedDirectory(Simulation simulation) {
     this.simulation = simulation;
@@ -127,8 +126,23 @@ public final class SimulatedDirectory implements Directory {
     return files.containsKey(name) && !damagedNames.contains(name);
   }
 
-  public boolean hasUnreadableSector() {
-    return files.values().stream().anyMatch(SimulatedFile::hasUnreadableSector);
+  /** Returns how often random damage has hit a file whose name passes {@code selector}. */
+  public long countDamages(Predicate<String> selector) {
+    return damagedNames.stream().filter(selector).count();
+  }
+
+  public boolean hasUnreadableSector(Predicate<String> selector) {
+    return files.entrySet().stream()
+        .anyMatch(entry -> selector.test(entry.getKey()) && entry.getValue().hasUnreadableSector());
+  }
+
+  /** Records that a layout has named an incarnation that ran on this directory. */
+  public void markAsMember() {
+    wasMember = true;
+  }
+
+  public boolean wasMember() {
+    return wasMember;
   }
 
   public boolean hasDurableFile(String name) {
@@ -141,6 +155,7 @@ public final class SimulatedDirectory implements Directory {
     files.forEach((name, file) -> copy.files.put(name, file.createCopy()));
     copy.durableFiles.putAll(copy.files);
     copy.isDamaged = isDamaged;
+    copy.wasMember = wasMember;
     copy.damagedNames.addAll(damagedNames);
     return copy;
   }
