@@ -15,7 +15,9 @@ This only turns losers into work, so it cannot hide a missing `await` that was s
 | It returns the callee's promise | 182 | 29 | 0 |
 | A handler returns it | 182 | 29 | 0 |
 
-Node 20 and 24 agree. In the 17 further misses, the timeout is an async function that starts before the winner, in the same step. No hook shows which of the two owns an `await`.
+Node 20 and 24 agree. In the 17 further misses, the timeout is an async function that starts before the winner, in the same step.
+The tester's random programs show that in 6 of 3,000. A further rule of the tester gave 0 of 4,500 on Node 20: follow a returned promise back to the call that ended, and never count a promise of `then` as part of an open async function.
+It is not in the client. It matches one more form of stack trace, was not run on Node 24 or reviewed, and earlier rules of that kind had refused correct programs.
 
 **Cost.** Of 13 other kinds of loser, two now delay the commit by 1 s: the `next()` of an async generator that has passed an `await`, and a promise whose resolver is called by a detached chain outside its executor.
 Like any other work, they fail the transaction only if they use it after its end.
