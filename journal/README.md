@@ -183,6 +183,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 ### Audits and fault tests
 
 - [Independent audit of version 0.5.0](measurements/independent-audit-0.5.0.md)
+- [Histories before the release of 0.5.0](measurements/histories-before-release-0.5.0.md)
 - [Independent audit of version 0.4.0](measurements/independent-audit-0.4.0.md)
 - [Independent audit of version 0.2.0](measurements/independent-audit-0.2.0.md)
 - [Independent audit](measurements/independent-audit.md)
