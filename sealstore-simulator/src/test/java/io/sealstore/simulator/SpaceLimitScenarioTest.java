@@ -14,6 +14,7 @@ import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.log.disk.ReserveFiles;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
@@ -21,6 +22,7 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.MessageRule;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,36 @@ class SpaceLimitScenarioTest {
       assertReadable(cluster, client);
       cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
       putWithRetries(cluster, client, 1);
+    }
+  }
+
+  /** The deletion stands for checkpoints with more files than the pool had. */
+  @Test
+  @ExpectedToFail(
+      value = "inode-exhaustion-under-load-stops-reads",
+      withExceptions = CompletionException.class)
+  void keepsInodeForStateAfterPoolIsUsedUp() throws IOException {
+    try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(0, 10);
+      cluster.runFor(Duration.ofSeconds(1));
+      for (SimulatedNode node : cluster.getReplicas(0)) {
+        for (String name : node.getDirectory().listFiles()) {
+          if (name.endsWith(ReserveFiles.FREE_SUFFIX)) {
+            node.getDirectory().deleteFile(name);
+          }
+        }
+        node.getDirectory().exhaustInodes();
+      }
+
+      for (int index = 1; index < 30; index++) {
+        Key key = Key.of(ScenarioClient.TABLE, "record-" + index);
+        var _ = startCommit(client, writes -> writes.put(key, new byte[RECORD_BYTES]));
+        cluster.runFor(Duration.ofMillis(300));
+      }
+      cluster.runFor(Duration.ofNanos(StateFile.REWRITE_INTERVAL_NANOS).multipliedBy(2));
+
+      assertReadable(cluster, client);
     }
   }
 
