@@ -168,6 +168,9 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [Scaling out](measurements/scale-out.md)
 - [1,000 machines](measurements/thousand-machines.md)
 - [40M records on one machine](measurements/single-host.md)
+- [The on-sale at full size, before and after the speed work of 0.5.0](measurements/full-size-0.5.0.md)
+- [The limits of 0.5.0 at full size](measurements/full-size-limits-0.5.0.md)
+- [Version 0.5.0 on one host](measurements/one-host-0.5.0.md)
 - [The last measurements of 0.4.0 on one host](measurements/one-host-0.4.0.md)
 - [Figures of earlier versions on one host](measurements/one-host-before-0.4.0.md), and [of single features](measurements/earlier-figures.md)
 - [Where the time of a commit goes on 14 CPUs](measurements/threads-on-one-host.md)
@@ -182,6 +185,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 
 ### Audits and fault tests
 
+- [The final audit of 0.5.0](measurements/final-audit-0.5.0.md)
 - [Independent audit of version 0.5.0](measurements/independent-audit-0.5.0.md)
 - [Histories before the release of 0.5.0](measurements/histories-before-release-0.5.0.md)
 - [Independent audit of version 0.4.0](measurements/independent-audit-0.4.0.md)
@@ -192,6 +196,14 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [An independent check of log time and deadline keys](measurements/log-time-and-deadline-keys.md)
 - [Histories with log time, and `reset-time` under faults](measurements/histories-with-log-time.md)
 - [Histories after the speed work of 0.5.0](measurements/histories-after-speed-work.md)
+- [Attacks on the last fixes of expiry and standbys](measurements/attacks-on-last-expiry-and-standby-fixes.md)
+- [Attacks on the fixes of reader memory and cold writes](measurements/attacks-on-memory-fixes.md)
+- [Blind writes, deferred writes and mixed versions](measurements/blind-writes-and-mixed-versions.md)
+- [A test of the fixes of clients, expiry and idempotency keys in 0.5.0](measurements/client-and-expiry-fixes-0.5.0.md)
+- [Clients and recipes before 0.5.0](measurements/clients-and-recipes-check.md)
+- [A test of the clients and the operator's tools in 0.5.0](measurements/clients-and-tools-0.5.0.md)
+- [Erasure, suspension and the last fixes of 0.5.0](measurements/erasure-suspension-and-late-fixes.md)
+- [Shared inventory requests and interrupted erasures](measurements/shared-inventories-and-interrupted-erasures.md)
 - [Bounds and state counts of the models](measurements/model-bounds.md)
 - [Do the new tests fail on the first release?](measurements/tests-against-first-release.md)
 
@@ -202,6 +214,7 @@ The files are not kept up to date: [the manual](../README.md#documentation) desc
 - [A trial of stripe removal, named feeds and erasure](measurements/feeds-and-stripes-trial.md)
 - [A trial of the standby](measurements/standby-trial.md)
 - [The fixes of restores, roles and commands on real processes](measurements/fixes-of-restores-and-roles.md)
+- [An independent trial of the operator's commands](measurements/operator-commands-trial.md)
 - [A trial of eviction](measurements/eviction-trial.md)
 - [Eviction together with the procedures](measurements/eviction-with-procedures.md)
 - [A trial of early reads, the first change and payments on own writes](measurements/early-reads-trial.md)

@@ -4,7 +4,9 @@ Found by a developer (a model) [at full size](../../measurements/full-size-0.5.0
 
 **How it showed.** In the minute after a restart of all readers at peak load, the log that a second restart would replay reached 4.6 GB, against 0.6 to 1.6 GB otherwise. No answer is wrong, and no commit is refused for it.
 
-**Cause.** A reader writes no checkpoint while it loads its records, and the next deltas are twice as large.
+In [the final audit](../../measurements/final-audit-0.5.0.md), one reader's restart did the same to its shard, in one run for over 150 s. The first commit after a power loss then came after 31 s.
+
+**Cause.** A reader writes no checkpoint while it loads its records, and the next deltas are twice as large. A saturated reader also copies at a third of its usual rate.
 
 **Options, all on paper.**
 

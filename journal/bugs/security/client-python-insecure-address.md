@@ -2,7 +2,7 @@
 
 **Reports.** client-python-insecure-address. Found by an independent tester (a model) of the clients.
 
-**Symptom.** `Client("http://10.77.0.1:7401")` committed without encryption or authentication, where the command line demands
+**Symptom.** `Client("http://192.0.2.1:7401")` committed without encryption or authentication, where the command line demands
 `--insecure`.
 
 **Cause.** The client compared the URL's scheme with its credentials, and had no counterpart of `ClientConfig.checkLoopback`.

@@ -10,7 +10,7 @@
 If such a record's tick is outstanding, it waits for that for up to 250 ms, because the commit's own stamp would expire the record.
 
 **Cost.** One more read for such a commit, and none for tables without expiring records. `onsale --expiring-holds --idempotent-payments` creates each hold with a blind put.
-On 4 CPUs at tolerance 0, in alternating runs, it committed 28,600, 28,200 and 25,600 a second before, and 27,000, 25,300 and 24,300 after: 5 to 10% less. It was not measured at full size.
+On 4 CPUs at tolerance 0, in alternating runs, it committed 28,600, 28,200 and 25,600 a second before, and 27,000, 25,300 and 24,300 after: 5 to 10% less. [At full size](../../measurements/final-audit-0.5.0.md), the offered rate was still committed; the capacity was not measured there.
 On 14 CPUs of a quiet machine, 954a1de3 committed 129,145, 122,844 and 134,563 a second, and 09780a21 committed 114,539, 118,103 and 121,484, alternating: 9% less, with 3.6 us more in the gateways. That includes all fixes between them.
 
 **A bug of the first attempt,** which an independent tester (a model) found: time-holder-waits-for-own-pin. The read treated such records as overdue, so a holder that wrote its scanned holds waited for the end of its own pin, and starved.
