@@ -59,3 +59,18 @@ Of run 1. The limits are those of [the earlier table](full-size-0.5.0.md#the-tab
 
 **What stands in the way.** In run 1, the first shard's purges fell behind from the first second, by 0.5 to 0.8 s per second, to 143 s. Its readers kept 4M expired records, refused reads, and wrote checkpoints at a third of their rate. The other shards kept up.
 A round of purges takes at most 1,024 records and waits for the store's thread, so a saturated reader probably purges too little; that was not profiled. Expired records are absent all the same, so this costs memory and delays the feed's events.
+
+## On one host
+
+All of these ran on the code of 89548d40.
+
+| Check | Result |
+|---|---|
+| `.ci/run` in a clean clone | 5,170 tests, the full tier of models, and 469 mutants passed |
+| `scripts/simulate --count 30000` | All passed |
+| `scripts/partition-check` | All 180,146 sets passed, with a longest gap of 1,638 ms |
+| The reproductions of all reports | 277 passed. Four show open bugs: `storage-other-writer-drains-capacity`, `inode-exhaustion-under-load-stops-reads`, `read-set-conflicts-within-entry` and `standby-buffered-stop-allows-two-primaries`. |
+| Data and backups of 41afe73, e921f39f, fc0512e1, d4ebb52b and 2b3a38ff, and of two 2b3a38ff clusters that were never finalized | All opened whole |
+| `scripts/upgrade-check` from 2b3a38ff, with its rollback | Passed at 1,282 commits/s, with no failed call and a longest gap of 123 ms |
+| `bin/sealstore demo`, in a fresh clone and from the archive | Both audits passed |
+| `checks/history` with `rate=1 seed=1141 seconds=150` on 32 idle CPUs, with a command of an independent tester (a model) | 15.5M commits, at up to 170,000/s, and 27 faults without a violation. 54 of 1.9M blind puts showed the open `feed-omits-expiry-delete`. |

@@ -43,3 +43,5 @@ On `1e2fa95c`, the complete check had no failure. The longest gaps were 1.4 s am
 **Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `498`, `3470` and `3905`. Each runs its set with 40 seeds.
 
 On `c30482b5`, all 180,146 sets passed, with a longest gap of 1,618 ms.
+
+On `89548d40` they passed again, with 1,638 ms.
